@@ -38,13 +38,24 @@ impl Tenant {
         self.views.are_all_read = true;
     }
 
+    /// Allows for queries that have been removed ahead of their cut: these views count as read, and it may keep its present size.
+    pub fn allow_for_departed(&mut self, views: Vec<usize>, keeps_size: bool) {
+        self.need_with_departed = self.need_with_departed.or(Some(self.settled)).filter(|_| keeps_size);
+        if views != self.departed_views {
+            views.iter().for_each(|&view| self.views.note_read(view));
+            (self.departed_views, self.has_lost_queries) = (views, true);
+        }
+    }
+
     /// Begins to charge for the texts of the views that have lost their last reader. Only as a commit begins, so that the end of
     /// one query does not end another at the same cut.
     pub(crate) fn note_unread_views(&mut self) {
         if std::mem::take(&mut self.has_lost_queries) {
             let waiting = self.added.values().chain(self.moving.values()).map(|query| &query.views);
             let read = self.slots.iter().flatten().map(|query| &query.views).chain(waiting);
-            self.views.retain_read(|view| read.clone().any(|views| views.contains(view)));
+            self.views.retain_read(|view| {
+                self.departed_views.contains(view) || read.clone().any(|views| views.contains(view))
+            });
         }
     }
 

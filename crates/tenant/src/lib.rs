@@ -146,6 +146,9 @@ pub struct Tenant {
     makes_texts: bool,
     /// Whether any has left its slot, or has ended without one, since the last commit began.
     has_lost_queries: bool,
+    /// The views whose texts are free though their readers have gone, and what it may go on needing without those.
+    departed_views: Vec<usize>,
+    need_with_departed: Option<Need>,
     /// The memory of the symbols that its own views have brought, which count against nothing, like their rows. Nor
     /// do those that only the garbage of a heap holds.
     view_symbol_bytes: usize,

@@ -98,10 +98,10 @@ impl Tenant {
         };
         // Several of these are added up.
         let limit = |budget: u64, had: i64| clamp_amount(budget.saturating_mul(times).min(1 << 60)).max(had);
-        let Need { size, answers } = self.settled;
+        let had = |measure: Measure| measure(self.settled).max(self.need_with_departed.map_or(0, measure));
         Need {
-            size: Size { rows: limit(rows, size.rows), bytes: limit(bytes, size.bytes) },
-            answers: limit(bytes, answers),
+            size: Size { rows: limit(rows, had(|it| it.size.rows)), bytes: limit(bytes, had(|it| it.size.bytes)) },
+            answers: limit(bytes, had(|it| it.answers)),
         }
     }
 

@@ -27,7 +27,7 @@ def send(cluster, number, *names):
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue(615, match="the copy that was behind has ended")
+@pytest.mark.bug(615)
 def test_a_late_copy_does_not_charge_texts_that_a_deleted_query_had_made_free():
     with Cluster(FILES) as cluster:
         cluster.register("t", "q", ".decl q(n: number) .output q q(strlen(s)) :- all(s).")

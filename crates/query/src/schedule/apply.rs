@@ -148,6 +148,12 @@ impl Tenants {
         self.schedule(owner);
         self.schedule(owner.fork());
         let tenant = self.tenants.get_mut(&owner).expect("just found or created");
+        if let (Sign::Delete, QueryAttribute::Registered { .. })
+        | (Sign::Insert, QueryAttribute::Failed(_) | QueryAttribute::FailedAfter(..)) = (sign, about)
+        {
+            let quotas = self.revisions.quotas(name, cut);
+            tenant.note_departure(id, cut, quotas, self.revisions.network(), &self.backlog);
+        }
         let ended = match (sign, about, tenant.queries.get_mut(&id)) {
             (Sign::Insert, QueryAttribute::Registered { text, .. }, _) => {
                 if name != Shard::OPERATOR {

@@ -338,6 +338,7 @@ impl Tenants {
             return Ok(());
         }
         tenant.end_due(&self.backlog, &mut self.history, &mut self.events);
+        tenant.end_departures(&self.backlog);
         tenant.follow_quotas(&self.revisions, self.former_quotas.as_ref(), &self.backlog);
         if !id.is_fork() {
             self.upkeep.note(tenant);

@@ -7,10 +7,10 @@ use cutwater_datalog::{
     shape::{Instance, Templates, Text},
 };
 use cutwater_engine::{OverBudget, Patience};
-use cutwater_plan::preserved::Preserved;
+use cutwater_plan::{Expression, Literal, preserved::Preserved};
 use cutwater_protocol::{QueryId, Tenants};
 use cutwater_tenant::{Basis, Rules, Tenant as Engine};
-use cutwater_topology::{Network, Quota, ViewId};
+use cutwater_topology::{Audience, Network, Quota, ViewId};
 
 /// Why a query has to end.
 pub(crate) enum Failure {
@@ -55,6 +55,8 @@ pub(crate) struct CompiledQuery {
     pub(crate) views: Vec<ViewId>,
     /// Those that only rules name which its answer does not need.
     pub(super) unread_views: Vec<ViewId>,
+    /// Whether it may have texts that are in no own view: constants, computed ones, or those of a public view.
+    pub(super) has_other_texts: bool,
     /// Only the operator's can have any.
     pub(super) tenancy: Option<Arc<Tenancy>>,
 }
@@ -115,7 +117,12 @@ impl QueryText {
         let named = instance.template.views.iter().filter(|_| instance.template.views.len() > views.len());
         let unread_views = named.filter_map(|view| find(&view.name)).filter(|view| !views.contains(view)).collect();
         let tenancy = is_operator.then(|| tenancy(&instance, &|name| network.views[&find(name)?].tenant_column()));
+        let literals =
+            instance.template.plan.strata.iter().flat_map(|stratum| &stratum.rules).flat_map(|rule| &rule.body);
+        let computes = literals.flat_map(Literal::expressions).any(|it| matches!(it, Expression::Apply(..)));
+        let is_public = |view| matches!(network.views[view].audience, Audience::Public);
         Ok(CompiledQuery {
+            has_other_texts: computes || rules.contains('"') || views.iter().any(is_public),
             tenancy: tenancy.flatten().map(Arc::new),
             instance,
             plan_bytes,

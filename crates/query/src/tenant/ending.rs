@@ -1,6 +1,6 @@
 //! How a query ends: by its deletion, or by a failure.
 //!
-//! As a rule neither waits for its cut. Nobody may read the query any more, so a replay skips it. But the readers of a named
+//! As a rule neither waits for its cut. Nobody may read the query any more, so a replay skips it (see `departure`). But the readers of a named
 //! subscription get every diff before a failure. So the registry names the last cut at which such a query has an answer, and a copy that
 //! is behind, or replays, evaluates it up to exactly there. A failed query keeps its diffs, its gaps with their answers, and its rules.
 

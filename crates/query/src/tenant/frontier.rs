@@ -88,6 +88,7 @@ impl Tenant {
             self.public_cuts.map(|(first, _)| first),
             self.next_switch(backlog),
             self.next_failure().map(Cut::next),
+            self.departures.next_end().map(Cut::next),
         ];
         let pending = self.views.values().map(|state| state.pending).chain(own).flatten().min();
         let (limit, slowest) = self.limit(backlog);
@@ -102,6 +103,7 @@ impl Tenant {
             State::Running => Step::Idle,
             State::Paused(_) => {
                 let mut task = self.state.resume();
+                self.departures.tell(&mut task.engine);
                 task.forget(&self.removed);
                 self.take_reads(true, history, &mut task.input, &mut task.output, events);
                 Step::Task(task)
@@ -150,13 +152,14 @@ impl Tenant {
 
     fn lend_engine(&mut self, backlog: &Backlog, mut input: TaskInput, output: TaskOutput) -> Step {
         input.replayed = backlog.replayed;
-        let engine = self.state.start();
+        let mut engine = self.state.start();
+        self.departures.tell(&mut engine);
         Step::Task(Box::new(Task::new(self.id, engine, backlog.interests.clone(), input, output)))
     }
 
     /// The last cut that may be applied, and the stream that sets it.
     fn limit(&self, backlog: &Backlog) -> (Cut, Upstream) {
-        let mut limit = self.next_failure().unwrap_or(backlog.registry);
+        let mut limit = earliest(self.next_failure(), self.departures.next_end()).unwrap_or(backlog.registry);
         let mut slowest = Upstream::Registry;
         if let Some((start, _)) = self.uncompiled.keys().next() {
             limit = limit.min(start.previous());
@@ -165,7 +168,7 @@ impl Tenant {
             let upper = backlog.upper(view).unwrap_or_default();
             // A view holds nothing back before its first reader starts.
             if upper < limit
-                && let Some((start, _)) = state.readers.first()
+                && let Some(start) = self.awaited_from(view, state)
                 && start.previous() < limit
             {
                 limit = upper.max(start.previous());
@@ -233,7 +236,10 @@ impl Tenant {
     /// The task that removes the last of them forgets the view's rows.
     fn close_unread_views(&mut self, backlog: &Backlog, input: &mut TaskInput, events: &mut Vec<TenantEvent>) {
         if backlog.is_operators && !self.id.is_fork() && !self.removed.is_empty() {
-            input.closed.extend(self.views.extract_if(.., |_, state| state.readers.is_empty()).map(|(view, _)| view));
+            let is_unread = |&view: &_, state: &mut ViewState| {
+                state.readers.is_empty() && self.departures.read_from(view).is_none()
+            };
+            input.closed.extend(self.views.extract_if(.., is_unread).map(|(view, _)| view));
             events.extend(input.closed.iter().map(|&view| TenantEvent::CloseView(self.id, view)));
         }
     }

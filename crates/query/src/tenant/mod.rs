@@ -7,6 +7,7 @@
 mod behind;
 mod combination;
 mod compiled;
+mod departure;
 mod diff;
 mod ending;
 mod fork;
@@ -37,7 +38,10 @@ use cutwater_topology::{QuotaTable, Quotas, RevisionId, Shard, ViewId};
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 
-use self::{compiled::CompiledQuery, frontier::Skip, retention::Trim, state::State, suspension::Suspensions};
+use self::{
+    compiled::CompiledQuery, departure::Departures, frontier::Skip, retention::Trim, state::State,
+    suspension::Suspensions,
+};
 use crate::{
     backlog::{Backlog, Partition, QueueKey, Upstream},
     events::{ReadRequest, Requester},
@@ -116,6 +120,9 @@ pub(crate) struct Tenant {
     due_failures: BTreeMap<(Cut, QueryId), String>,
     /// The queries that the engine has yet to drop.
     removed: Vec<QueryId>,
+    departures: Departures,
+    /// Whether any of its queries has had texts that need not come from its own views. Only then can it matter which of those are read.
+    has_other_texts: bool,
 }
 
 /// One tenant's progress through one view.
@@ -183,6 +190,8 @@ impl Tenant {
             unread_views: BTreeSet::new(),
             due_failures: BTreeMap::new(),
             removed: Vec::new(),
+            departures: Departures::default(),
+            has_other_texts: false,
         }
     }
 
@@ -216,7 +225,13 @@ impl Tenant {
 
     /// Whether any of its queries reads a view.
     pub(crate) fn reads(&self, view: ViewId) -> bool {
-        self.views.get(&view).is_some_and(|state| !state.readers.is_empty())
+        self.views.get(&view).is_some_and(|state| self.awaited_from(view, state).is_some())
+    }
+
+    /// The cut from which on it has to wait for a view: for the view's readers, or for the texts that it makes free.
+    fn awaited_from(&self, view: ViewId, state: &ViewState) -> Option<Cut> {
+        let departed = self.departures.read_from(view).filter(|_| self.has_other_texts);
+        crate::earliest(state.readers.first().map(|&(start, _)| start), departed)
     }
 
     /// The cuts from which on it may have to read a public view: for its readers, and for queries that may turn out to be.

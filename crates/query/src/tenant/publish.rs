@@ -226,6 +226,7 @@ impl Tenant {
         let cut = query.registered;
         query.text.iter_mut().for_each(|text| text.rules = compiled.instance.text());
         query.plan_bytes = compiled.plan_bytes;
+        self.has_other_texts |= compiled.has_other_texts;
         self.plan_bytes += compiled.plan_bytes;
         for &view in &compiled.views {
             self.view_state(view).readers.insert((cut, id));

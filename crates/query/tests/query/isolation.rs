@@ -10,7 +10,7 @@ use cutwater_protocol::{
 };
 use cutwater_rows::Sign;
 use cutwater_runtime::{Disk, simulated::Latencies};
-use cutwater_topology::{Limits, Quota, QuotaExceeded, Quotas};
+use cutwater_topology::{Limits, Publisher, Quota, QuotaExceeded, Quotas};
 
 use crate::harness::*;
 
@@ -646,4 +646,46 @@ fn a_tenant_that_is_stuck_with_the_answers_of_a_wait_unread_holds_the_floor_only
     assert_eq!(upper(harness.cut()), before);
     harness.world.run_for(lag);
     assert!(upper(harness.settle()) > before);
+}
+
+/// Whether a query of a public view ends, whose texts are beyond its quota unless they are free. A second query reads them in
+/// an own view, and ends `before` or after they come. The evaluators hear of that while a stream lags.
+fn ends_for_texts(lagging: Publisher, (is_early, fails): (bool, bool), before: bool) -> bool {
+    let mut harness = Harness::with_quotas(9, Quotas { memory: 1 << 20, ..Quotas::default() });
+    let query = harness.register("ann", "notes(_, y), x = substr(y, 0, 1)");
+    let watch = harness.cut().watch("ann", &[query], Start::Snapshot);
+    harness.settle().hold(lagging);
+    let reader = harness.register("ann", "tags(_, x), x = \"none\"");
+    harness.cut();
+    // Otherwise it ends before it has been compiled.
+    if is_early {
+        harness.settle();
+    }
+    let end = |harness: &mut Harness| match fails {
+        true => _ = harness.write_attribute(Sign::Insert, "ann", reader, QueryAttribute::Failed("why")).cut(),
+        false => _ = harness.delete("ann", reader).cut(),
+    };
+    before.then(|| end(&mut harness));
+    let rows = String::from_iter((0..3000).map(|row| format!("+ann:{}{row} ", "x".repeat(500))));
+    harness.write(TAGS, &rows).write(NOTES, &rows).cut();
+    (!before).then(|| end(&mut harness));
+    harness.settle().release(lagging).cut().settle();
+    let has_ended = has_failed(&mut harness, watch);
+    // The texts have ceased to be free by now.
+    harness.write(NOTES, "+ann:more").cut().settle();
+    assert!(has_ended || has_failed(&mut harness, watch));
+    has_ended
+}
+
+#[test]
+fn the_texts_of_a_view_are_free_up_to_the_cut_at_which_its_last_reader_ends() {
+    for lagging in [NOTES, TAGS, Publisher::Registry] {
+        for how in [(false, false), (false, true), (true, false), (true, true)] {
+            assert_eq!(
+                [false, true].map(|before| ends_for_texts(lagging, how, before)),
+                [false, true],
+                "{lagging:?} {how:?}"
+            );
+        }
+    }
 }
