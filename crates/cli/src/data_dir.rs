@@ -35,6 +35,7 @@ use cutwater_protocol::catalog::StoredCatalog;
 use cutwater_runtime::process::FileDisk;
 use cutwater_topology::{Catalog, Definition, FORMAT, Layout, NodeKind, OLDEST_FORMAT, PackedCatalog};
 use reqwest::Url;
+use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
 
 use crate::{Listing, private, seen_cuts};
@@ -63,8 +64,10 @@ const MAX_SECRET_BYTES: usize = 4096;
 /// How much randomness goes into a new secret.
 const NEW_SECRET_BYTES: usize = 32;
 
-/// How long the processes of an `up` that was just killed may take to let go of its lock and its ports.
+/// How long an `up` that was just killed may take to let go of its lock, and a process that closes its files of its port.
 const PREDECESSOR_EXIT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the nodes of that `up` may take to end. One that waits for a disk which hangs never does, and must not keep the others down.
+const NODES_EXIT_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A data folder.
@@ -157,6 +160,21 @@ impl DataDir {
             }
             Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {folder}")),
         }
+    }
+
+    /// Waits until the nodes of an earlier `up` have ended. A killed process keeps its port until it has freed its memory, which on a
+    /// large or busy host takes many seconds. They share a lock on the folder itself, which this process's children then inherit.
+    pub fn succeed_earlier_nodes(&self) -> Result<File> {
+        let folder = File::open(&self.0).with_context(|| format!("cannot open {}", self.0.display()))?;
+        let have_ended = || if matches!(folder.try_lock(), Err(TryLockError::WouldBlock)) { Err(()) } else { Ok(()) };
+        if retry_briefly(have_ended).is_err() {
+            tracing::warn!("waits for the nodes of the last `up` to end");
+            retry_for(NODES_EXIT_TIMEOUT, have_ended).unwrap_or_else(|()| tracing::warn!("some have not ended"));
+        }
+        // A file system that locks no folders costs only this wait.
+        folder.try_lock_shared().ok();
+        fcntl_setfd(&folder, FdFlags::empty())?;
+        Ok(folder)
     }
 
     /// Where a node stores what it stores.
@@ -395,12 +413,16 @@ fn draft_of(name: &str) -> String {
     format!(".{name}.draft")
 }
 
-/// Tries until it succeeds, or the processes of an `up` that was just killed must have ended.
+/// Tries until it succeeds, or a process that is ending must have closed its files.
 pub fn retry_briefly<T, E>(attempt: impl Fn() -> Result<T, E>) -> Result<T, E> {
+    retry_for(PREDECESSOR_EXIT_TIMEOUT, attempt)
+}
+
+fn retry_for<T, E>(timeout: Duration, attempt: impl Fn() -> Result<T, E>) -> Result<T, E> {
     let began = Instant::now();
     loop {
         match attempt() {
-            Err(_) if began.elapsed() < PREDECESSOR_EXIT_TIMEOUT => thread::sleep(RETRY_INTERVAL),
+            Err(_) if began.elapsed() < timeout => thread::sleep(RETRY_INTERVAL),
             outcome => return outcome,
         }
     }

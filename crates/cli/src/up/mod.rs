@@ -124,6 +124,7 @@ impl Up {
         let data = DataDir::make(&self.data)?;
         let _lock = data.lock()?;
         self.admin_port.map_or(Ok(()), |port| self.probes.clone().serve(&host, port))?;
+        let _held_by_nodes = data.succeed_earlier_nodes()?;
         let ended = self.run_host(&data, &host, network.as_ref(), |layout, waiting, tls| {
             readiness::announce(began, &host, layout, waiting, tls, once_ready)
         });

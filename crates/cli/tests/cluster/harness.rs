@@ -7,7 +7,7 @@ use std::{
     net::TcpListener,
     path::{Path, PathBuf},
     process::{Child, Command, Output, Stdio},
-    sync::mpsc,
+    sync::mpsc::{self, RecvTimeoutError},
     thread,
     time::{Duration, Instant},
 };
@@ -20,6 +20,8 @@ use tempfile::TempDir;
 
 /// Only a test that fails waits this long.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
+/// Where `up` and the nodes write their log, if a test reads it.
+pub const LOG: &str = "up.log";
 /// Below the ports that the kernel hands out, one of which any client might take from a node that is restarting.
 const PORTS: std::ops::Range<u16> = 9400..10_000;
 const PORTS_PER_CLUSTER: u16 = 24;
@@ -76,7 +78,24 @@ impl Cluster {
         let up = self.spawn(up);
         let (mut lines, (ready, is_ready)) = (BufReader::new(up.stdout.take().unwrap()).lines(), mpsc::channel());
         thread::spawn(move || lines.any(|line| line.unwrap().starts_with("ready")).then(|| ready.send(())));
-        is_ready.recv_timeout(TIMEOUT).expect("`up` says that it is ready");
+        let Err(error) = is_ready.recv_timeout(TIMEOUT) else { return };
+        let ended = (error == RecvTimeoutError::Disconnected).then(|| self.up.take().unwrap().wait().unwrap());
+        let log = fs::read_to_string(self.path(LOG)).unwrap_or_default();
+        let last_lines = Vec::from_iter(log.lines().skip(log.lines().count().saturating_sub(20))).join("\n");
+        let outcome = ended.map_or("still runs".to_owned(), |status| format!("has ended with {status}"));
+        panic!("`up` has not said that it is ready, and {outcome}\n{last_lines}");
+    }
+
+    /// Has a command write to [`LOG`] what the test would show otherwise.
+    pub fn log<'a>(&self, command: &'a mut Command) -> &'a mut Command {
+        command.stderr(fs::File::options().create(true).append(true).open(self.path(LOG)).unwrap())
+    }
+
+    /// Makes every later write of this file of a data folder fail, by a folder in the place of its draft. Gives that folder.
+    pub fn break_writes(&self, data: &str, file: &str) -> PathBuf {
+        let draft = self.path(data).join(format!(".{file}.draft"));
+        wait_for("its last write", || fs::create_dir(&draft).ok());
+        draft
     }
 
     /// Runs a command that starts a cluster, and does not wait.

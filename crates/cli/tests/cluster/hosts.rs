@@ -3,7 +3,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
-    os::unix::fs::symlink,
     process::{Child, Command, Stdio},
     thread,
 };
@@ -157,8 +156,8 @@ fn a_host_whose_disk_takes_no_catalog_is_drained() {
     let cluster = start();
     let _joined = join(&cluster, JOINING[0]);
     wait_until(&cluster, "data", "nodes to come", |status| status.hosts.iter().filter(|it| it.nodes > 0).count() == 2);
-    for draft in [".catalog.draft", ".cluster.bin.draft"] {
-        wait_for("its last write", || symlink("/dev/full", cluster.path(JOINING[0]).join(draft)).ok());
+    for file in ["catalog", "cluster.bin"] {
+        cluster.break_writes(JOINING[0], file);
     }
     let mut drain = Joined(cluster.command(&["drain", JOINING[0]]).stdout(Stdio::null()).spawn().unwrap());
     assert!(wait_for("the drain", || drain.0.try_wait().unwrap()).success());

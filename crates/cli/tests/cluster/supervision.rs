@@ -1,10 +1,6 @@
 //! What `up` refuses, and that it leaves nothing behind.
 
-use std::{
-    fs,
-    net::TcpListener,
-    os::unix::fs::{PermissionsExt, symlink},
-};
+use std::{fs, net::TcpListener, os::unix::fs::PermissionsExt, thread};
 
 use cutwater::Listing;
 use rustix::{
@@ -14,7 +10,7 @@ use rustix::{
 use serde_json::{Map, Value};
 
 use crate::{
-    harness::{Cluster, printed, refused, wait_for},
+    harness::{Cluster, LOG, printed, refused, wait_for},
     model::Model,
 };
 
@@ -132,6 +128,28 @@ fn a_start_that_cannot_work_is_refused_before_anything_is_recorded() {
     assert!(!cluster.path("data/cluster.json").exists() && !cluster.path("data/nodes.json").exists());
 }
 
+/// The test stands in for a killed node that has yet to close its files.
+#[test]
+fn up_waits_for_the_nodes_of_a_killed_one_to_end() {
+    let mut cluster = Cluster::start();
+    let (data, log) = (cluster.path("data").canonicalize().unwrap(), cluster.path(LOG));
+    for node in cluster.nodes() {
+        let mut files = fs::read_dir(format!("/proc/{}/fd", node.pid.unwrap())).unwrap().flatten();
+        assert!(files.any(|file| fs::read_link(file.path()).is_ok_and(|path| path == data)), "{}", node.name);
+    }
+    let folder = fs::File::open(&data).unwrap();
+    assert!(folder.try_lock().is_err());
+    folder.lock_shared().unwrap();
+    cluster.stop(Signal::KILL);
+    let port = wait_for("a port", || TcpListener::bind(("127.0.0.1", cluster.port)).ok());
+    let node = thread::spawn(move || {
+        wait_for("`up` to wait", || fs::read_to_string(&log).ok()?.contains("waits for the nodes").then_some(()));
+        drop((port, folder));
+    });
+    cluster.run(cluster.log(cluster.up_command().arg("--shards=1")));
+    node.join().unwrap();
+}
+
 #[test]
 fn a_node_whose_port_another_service_has_gets_another_and_keeps_no_host_from_starting() {
     let mut cluster = Cluster::start();
@@ -155,8 +173,7 @@ fn a_node_whose_port_another_service_has_gets_another_and_keeps_no_host_from_sta
 #[test]
 fn the_nodes_of_a_host_that_cannot_save_a_catalog_go_by_it_and_start_again_without_it() {
     let mut cluster = Cluster::start();
-    let drafts = ["data/.catalog.draft", "data/.cluster.bin.draft"].map(|name| cluster.path(name));
-    drafts.iter().for_each(|draft| symlink("/dev/full", draft).unwrap());
+    let drafts = ["catalog", "cluster.bin"].map(|file| cluster.break_writes("data", file));
     fs::write(cluster.path("more.dl"), ".decl r(n: number)").unwrap();
     cluster.edit("network.toml", "[programs.far]", "[sources.more]\nschema = 'more.dl'\n[programs.far]");
     printed(&mut cluster.command(&["apply", "network.toml", "--timeout", "2m"]));
@@ -165,7 +182,7 @@ fn the_nodes_of_a_host_that_cannot_save_a_catalog_go_by_it_and_start_again_witho
     assert!(!cluster.has_saved_a_change());
 
     cluster.stop(Signal::KILL);
-    drafts.iter().for_each(|draft| fs::remove_file(draft).unwrap());
+    drafts.iter().for_each(|draft| fs::remove_dir(draft).unwrap());
     cluster.edit("network.toml", "[sources.more]\nschema = 'more.dl'\n", "");
     cluster.up(&[]);
     assert_eq!(write(&cluster, "r(2)"), "more:2\n");
@@ -193,7 +210,7 @@ fn a_host_that_can_write_none_of_its_files_starts_again_with_the_network_that_wa
     let mut cluster = Cluster::start();
     printed(&mut cluster.command(&["reshard", "2"]));
     for name in ["catalog", "cluster.bin", "cluster.json", "nodes.json"] {
-        wait_for("its last write", || symlink("/dev/full", cluster.path(&format!("data/.{name}.draft"))).ok());
+        cluster.break_writes("data", name);
     }
     fs::write(cluster.path("more.dl"), ".decl r(n: number)").unwrap();
     cluster.edit("network.toml", "[programs.far]", "[sources.more]\nschema = 'more.dl'\n[programs.far]");

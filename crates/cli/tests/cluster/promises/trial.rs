@@ -1,9 +1,7 @@
 //! One trial: clients of every kind keep it busy and record all, while a test breaks it. Then the history is checked.
 
 use std::{
-    fs,
-    fs::File,
-    mem, panic,
+    fs, mem, panic,
     panic::AssertUnwindSafe,
     path::Path,
     sync::{Condvar, Mutex, MutexGuard, OnceLock, PoisonError},
@@ -26,15 +24,13 @@ use super::{
     readers::{Behaviour, Reader, create_and_delete},
     writers::{Size, produce, read_back, write_without_producer},
 };
-use crate::harness::{Cluster, TIMEOUT, wait_for};
+use crate::harness::{Cluster, LOG, TIMEOUT, wait_for};
 
 /// So short that the floor races every resume and acknowledgement.
 pub const RETENTION: Duration = Duration::from_secs(2);
 /// A live stream carries something at least every 5 s.
 const LONGEST_SILENCE: Duration = Duration::from_secs(7);
 const WRITERS_PER_SOURCE: usize = 2;
-/// Where `up` and the nodes write their log.
-const LOG: &str = "up.log";
 
 pub struct Trial {
     /// Dropped first, so that the cluster's folder can go.
@@ -92,9 +88,8 @@ impl Trial {
 
     pub fn up(&mut self) {
         let mut up = self.cluster.up_command();
-        let log = File::options().create(true).append(true).open(self.cluster.path(LOG)).unwrap();
-        up.args(&self.flags).arg("--retention").arg(humantime::format_duration(RETENTION).to_string()).stderr(log);
-        self.cluster.run(&mut up);
+        up.args(&self.flags).arg("--retention").arg(humantime::format_duration(RETENTION).to_string());
+        self.cluster.run(self.cluster.log(&mut up));
     }
 
     /// Runs the clients beside `faults`, which must leave the cluster able to work, and checks their history.
