@@ -19,3 +19,18 @@ and [641](bug-641-messages-in-a-backup.md), and both are fixed.
 
 ## Not tried
 `replay` and orders together with pins or a held diff. A provider's tokens. A new epoch just after `revoke`, other than by a restore. A real change of the number of gateways. Tight quotas of `saved_answers`.
+
+## The later fixes
+The same was done for the fixes that came after those. A driver with an oracle of the rows had eight readers of subscriptions, some of them partial and some with `hold_above`. They left events unacknowledged,
+stayed away for two retentions, changed their queries, released diffs and ordered snapshots, while tenants made a program fail.
+
+| subject | what was tried | outcome |
+|---|---|---|
+| `replay` and orders on the pins (552, 308) | 14 runs of that driver. In ten, nodes were killed and paused, and four of those had writes of 70,000 rows. | 34,000 answers were right, and no cursor was refused. |
+| Kafka's headers (341, 342) | Read against what Kafka's cleaner leaves: empty batches, markers without records, and a scan that begins within a transaction. | Nothing. No broker was run. |
+| The table of changes (556), open files (559) | Read. | A query that is out of its subscription for a time has no `gap` for it: the table then has no rows of it. |
+| Hosts as witnesses (431) | Read. | A host's first testimony counts from when its first message is *read*. Two of the cut log's servers would have to be paused between their handshakes with it and that, through the write, the host's death and the revert. Not reproduced. |
+| A huge `cutwater_generation` | A signer that puts microseconds there. | Bug 735, fixed: no revocation reached it. A generation that the next revocation would spare is refused. An earlier unknown one is served, as a restore forgets revocations. |
+| No cut for 60 s with two followers apart | Each of the three links of three hosts was cut, with six sources, also while the log servers were paused in turn. | Writes and cuts went on. The test's filter dropped all that one host sent to 127.0.0.1, and so its replies to everybody, whenever host 1 did not lead. It now spares replies. |
+
+That filter shows a limit. A log server that can dial its mates, and that nobody can dial, goes on leading. Its sources then took no write for the 35 s that were tried.

@@ -2,7 +2,7 @@
 //!
 //! One that names its subject's generation is void once a later one has begun, and no clock has a say. Any other can only be judged by
 //! its time of issue. A revocation then reaches as far ahead as the issuer's clock may be, and a token that is further ahead is
-//! not served. So whatever could be served before a revocation is void after it.
+//! not served. Nor is one whose generation lies beyond the next. So whatever could be served before a revocation is void after it.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -17,6 +17,8 @@ const LEAD: Duration = Duration::from_secs(4);
 pub(crate) const UNKNOWN_PROVIDER_LEAD: Duration = Duration::from_secs(60);
 /// And if it has. A revocation locks a subject out for so long, should that clock then be corrected.
 const LONGEST_PROVIDER_LEAD: Duration = Duration::from_hours(24);
+/// How far a generation may be ahead of all that a gateway knows, and yet be of a revocation that it has not heard of.
+const LONGEST_GENERATION_LEAD: Duration = Duration::from_hours(24);
 /// From so long after a revocation, a new token is good even if its `iat` is rounded down to a second.
 pub(crate) const SETTLING_TIME: Duration = Duration::from_secs(LEAD.as_secs() + 1);
 
@@ -80,9 +82,17 @@ impl Token {
     }
 
     /// Refuses it if a revocation at the cluster's time `now` would spare it. If only that is behind the host's `own`, it may be old.
-    pub(crate) fn check_issue(&self, now: SystemTime, own: SystemTime) -> Result<(), Refusal> {
+    pub(crate) fn check_issue(
+        &self,
+        revoked: Option<Revoked>,
+        now: SystemTime,
+        own: SystemTime,
+    ) -> Result<(), Refusal> {
+        if let Some(generation) = self.grant.generation {
+            return check_generation(generation, revoked.map_or(0, |it| it.until), now, own);
+        }
         let is_early = |now| self.grant.issued.is_some_and(|issued| issued > self.issuer.latest_issue(now));
-        if self.grant.generation.is_some() || !is_early(now) {
+        if !is_early(now) {
             return Ok(());
         }
         let code = if is_early(own) { ErrorCode::BadToken } else { ErrorCode::Unavailable };
@@ -99,6 +109,20 @@ impl Token {
     fn void_until(&self, revoked: Revoked) -> SystemTime {
         time(if self.issuer == Issuer::Secret { revoked.until } else { revoked.provider_until })
     }
+}
+
+/// Takes any generation that the next revocation would void, and not only the present one, as a restore forgets revocations.
+fn check_generation(named: u64, present: u64, now: SystemTime, own: SystemTime) -> Result<(), Refusal> {
+    let next = |now| Issuer::Secret.revoked_at(now).until.max(present + 1);
+    if named < next(now) {
+        return Ok(());
+    }
+    let may_have_begun = named < next(now.max(own)) + LONGEST_GENERATION_LEAD.as_millis() as u64;
+    let code = if may_have_begun { ErrorCode::Unavailable } else { ErrorCode::BadToken };
+    Err(Refusal::new(
+        code,
+        format!("the token's `cutwater_generation` is later than its subject's, which is {present}"),
+    ))
 }
 
 fn time(milliseconds: u64) -> SystemTime {
@@ -122,7 +146,7 @@ mod tests {
             [(Issuer::Secret, 1004), (Issuer::Provider(None), 1060), (provider(1600), 1604), (provider(5), 1004)]
         {
             for (iat, is_served) in [(last, true), (last + 1, false)] {
-                assert_eq!(token(issuer, iat, None).check_issue(now, now).is_ok(), is_served);
+                assert_eq!(token(issuer, iat, None).check_issue(None, now, now).is_ok(), is_served);
                 assert_eq!(token(issuer, iat, None).is_voided_by(issuer.revoked_at(now)), is_served);
             }
         }
@@ -133,8 +157,22 @@ mod tests {
         let (now, revoked) = (time(1_000_000), Issuer::Secret.revoked_at(time(1_000_000)));
         for iat in [0, 1000, 900_000] {
             for (generation, is_void) in [(0, true), (revoked.until - 1, true), (revoked.until, false)] {
-                assert_eq!(token(Issuer::Secret, iat, Some(generation)).check_issue(now, now), Ok(()));
+                assert_eq!(token(Issuer::Secret, iat, Some(generation)).check_issue(Some(revoked), now, now), Ok(()));
                 assert_eq!(token(Issuer::Secret, iat, Some(generation)).is_voided_by(revoked), is_void);
+            }
+        }
+    }
+
+    #[test]
+    fn no_generation_is_served_that_the_next_revocation_would_spare() {
+        let (now, day) = (time(1_000_000), 86_400_000);
+        let (wait, bad) = (Some(ErrorCode::Unavailable), Some(ErrorCode::BadToken));
+        // The last is of a revocation at which the clocks were ahead.
+        for (present, next) in [(None, 1_004_000), (Some(5), 1_004_000), (Some(9 * day), 9 * day + 1)] {
+            let revoked = present.map(|until| Revoked { until, provider_until: until });
+            for (generation, code) in [(0, None), (next - 1, None), (next, wait), (next + day, bad), (u64::MAX, bad)] {
+                let checked = token(Issuer::Secret, 0, Some(generation)).check_issue(revoked, now, now);
+                assert_eq!(checked.err().map(|refusal| refusal.code), code, "{generation} after {present:?}");
             }
         }
     }

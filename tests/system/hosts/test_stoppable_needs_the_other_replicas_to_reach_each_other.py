@@ -26,8 +26,9 @@ def test_stoppable_needs_the_other_replicas_to_reach_each_other(trigger):
         time.sleep(3)
         host, one, other = leader_first(cluster, "cuts")
         if trigger:
-            pairs = [(one, other), (other, one)]
-            filter_packets(*(f"meta skgid {7000 + a} ip daddr 127.0.0.{b} drop" for a, b in pairs), hook="output")
+            # Only to the nodes' ports, since the replies to every host go to 127.0.0.1.
+            rule = "meta skgid {} ip daddr 127.0.0.{} tcp dport < 32768 drop"
+            filter_packets(rule.format(7000 + one, other), rule.format(7000 + other, one), hook="output")
         time.sleep(15)
         cluster.append("s", insert={"item": [[1]]})
 

@@ -25,9 +25,9 @@ const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(5);
 impl Gateway {
     /// Starts a request of a client with this token. It ends if the token is revoked.
     pub fn submit_with(&mut self, io: &mut dyn Io, request_id: RequestId, request: Request, token: Arc<Token>) {
-        let now = self.clock.now(io);
-        let checked = token.check_revocation(&self.shared.catalog.revocations, now);
-        if let Err(refusal) = checked.and_then(|()| token.check_issue(now, io.wall_clock())) {
+        let (now, revocations) = (self.clock.now(io), &self.shared.catalog.revocations);
+        let (checked, revoked) = (token.check_revocation(revocations, now), revocations.of(&token.grant.subject));
+        if let Err(refusal) = checked.and_then(|()| token.check_issue(revoked, now, io.wall_clock())) {
             return self.shared.replies.push((request_id, Reply::Refused(refusal)));
         }
         // A write names the catalog by which its token was checked, and is never sent by another.
