@@ -259,8 +259,10 @@ impl Gateways {
             self.lock().moved.filter(|(at, _)| at.elapsed() < MARGIN_RESET).map_or(0, |(_, doublings)| doublings);
         let margin = MARGIN * (1 << doublings);
         let usual = self.lock().gateways[index].round_trip.unwrap_or_default() * ROUND_TRIPS;
+        // The answer outlives the race. If all the others have moved, only it can say so, however late it is.
+        let answer = tokio::spawn(timeout(usual + 2 * margin + CANDIDATE_TIMEOUT, self.clone().ask(index)));
         let own = async {
-            if self.clone().ask(index).await.is_none() {
+            if !matches!(answer.await, Ok(Ok(Some(_)))) {
                 pending().await
             }
         };
@@ -392,18 +394,38 @@ pub(crate) fn below(gateway: &Url, path: &[&str]) -> Url {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
+    use std::{collections::BTreeSet, io::Write, net::TcpListener};
 
     use super::*;
 
+    fn knowing(urls: impl IntoIterator<Item = String>) -> Arc<Gateways> {
+        let urls = urls.into_iter().map(|url| url.parse().unwrap()).collect();
+        let http = reqwest::Client::builder().tls_certs_only([]).no_proxy().build().unwrap();
+        Arc::new(Gateways::new(urls, Credential::Token(String::new()), http))
+    }
+
+    #[test]
+    fn a_late_gateway_still_tells_of_moves_when_no_other_answers() {
+        let late = TcpListener::bind("127.0.0.1:0").unwrap();
+        let gateways = knowing([format!("http://{}", late.local_addr().unwrap())]);
+        // A long margin gives the answer seconds to come, after the check has found no other gateway.
+        gateways.lock().moved = Some((Instant::now(), MAX_DOUBLINGS));
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(gateways.check(0));
+        let (mut connection, _) = late.accept().unwrap();
+        let answer = format!("HTTP/1.1 200 OK\r\n{}: 7\r\ncontent-length: 0\r\n\r\n", status::GATEWAY_MOVES);
+        connection.write_all(answer.as_bytes()).unwrap();
+        runtime.block_on(async {
+            while Arc::strong_count(&gateways) > 1 {
+                sleep(Duration::from_millis(1)).await;
+            }
+        });
+        assert_eq!(gateways.lock().moves, 7);
+    }
+
     #[test]
     fn a_zone_is_not_tried_twice_while_another_has_not_failed() {
-        let urls = (0..12).map(|index| format!("http://gateway-{index}").parse().unwrap()).collect();
-        let gateways = Gateways::new(
-            urls,
-            Credential::Token(String::new()),
-            reqwest::Client::builder().tls_certs_only([]).build().unwrap(),
-        );
+        let gateways = knowing((0..12).map(|index| format!("http://gateway-{index}")));
         for (index, gateway) in gateways.lock().gateways.iter_mut().enumerate() {
             gateway.zone = Some((index / 4).to_string());
         }
