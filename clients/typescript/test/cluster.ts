@@ -1,5 +1,6 @@
 /** A real cluster on free ports, which a test can break, and relays that spoil what a gateway sends. */
 
+import assert from "node:assert/strict";
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
@@ -166,9 +167,9 @@ export class Cluster {
 export interface Faults {
   /** The relay hangs up just before this text. */
   cutAt?: string | undefined;
+  /** Called when it does. */
+  onCut?: () => void;
   delayMs?: number;
-  /** How often it has hung up. */
-  cuts?: number;
 }
 
 /** The address of a relay to a gateway, whose faults may be changed at any time. */
@@ -183,7 +184,7 @@ export function relay(test: TestContext, gateway: string, faults: Faults): Promi
         const cut = faults.cutAt ? received.indexOf(faults.cutAt) : -1;
         near.write(cut < 0 ? received : received.subarray(0, cut));
         if (cut < 0) continue;
-        faults.cuts = (faults.cuts ?? 0) + 1;
+        faults.onCut?.();
         break;
       }
     } catch {
@@ -192,4 +193,20 @@ export function relay(test: TestContext, gateway: string, faults: Faults): Promi
     near.end();
   });
   return listen(test, server);
+}
+
+/**
+ * A client's options, with a relay to each gateway. The first to pass a text on hangs up before it, wherever the client
+ * then is. `check` fails unless that has happened, and the client has sent its request again to the other.
+ */
+export async function cutOnce(test: TestContext, cluster: Cluster, cutAt: string, path: string) {
+  const faults: Faults = { cutAt, onCut: () => (faults.cutAt = undefined) };
+  const gateways = await Promise.all(cluster.gateways.map((gateway) => relay(test, gateway, faults)));
+  const spying = test.mock.fn(fetch);
+  const check = () => {
+    assert.equal(faults.cutAt, undefined);
+    const urls = spying.mock.calls.map((call) => String(call.arguments[0])).filter((url) => url.includes(path));
+    assert.equal(new Set(urls.map((url) => new URL(url).origin)).size, 2);
+  };
+  return { options: { gateways, fetch: spying }, check };
 }

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { createServer } from "node:http";
 import { test } from "node:test";
 import { Aborted, Refused, Unavailable } from "cutwater";
-import { Cluster, type Faults, item, ITEMS, listen, relay, waitFor } from "./cluster.js";
+import { Cluster, cutOnce, type Faults, item, ITEMS, listen, relay, waitFor } from "./cluster.js";
 
 const BAD = { item: [["too few columns"]] };
 
@@ -23,12 +23,12 @@ function spy() {
 
 test("a write whose answer is lost is applied once", async (t) => {
   const cluster = await Cluster.start(t);
-  const faults: Faults = { cutAt: '{"position' };
-  const gateways = [await relay(t, cluster.gateways[0], faults), cluster.gateways[1]];
-  const producer = cluster.client("source:shop", { gateways }).producer("shop");
+  const { options, check } = await cutOnce(t, cluster, '{"position', "/transactions");
+  const producer = cluster.client("source:shop", options).producer("shop");
   assert.equal(await producer.write({ insert: item(1) }), 1);
   assert.equal(await producer.write({ insert: item(1) }), 2);
-  assert.equal(faults.cuts, 1);
+  check();
+  assert.deepEqual(await cluster.log(), [1, 1]);
 });
 
 test("what was given up is sent again unchanged, though more has come up", async (t) => {

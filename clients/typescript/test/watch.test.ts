@@ -1,18 +1,17 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client, Refused, type Value } from "cutwater";
-import { Cluster, type Faults, item, ITEMS, next, relay, waitFor } from "./cluster.js";
+import { Cluster, cutOnce, type Faults, item, ITEMS, next, relay, waitFor } from "./cluster.js";
 
 test("an event that is cut off comes whole from the next gateway", async (t) => {
   const cluster = await Cluster.start(t);
-  const faults: Faults = { cutAt: '"item",' };
-  const gateways = [await relay(t, cluster.gateways[0], faults), cluster.gateways[1]];
-  const watch = cluster.client("tenant:acme", { gateways }).watch("items");
+  const { options, check } = await cutOnce(t, cluster, '"item",', "/watch");
+  const watch = cluster.client("tenant:acme", options).watch("items");
   assert.equal((await next(watch)).kind, "snapshot");
   await cluster.write(1);
   const { kind, positions, changes } = await next(watch);
   assert.deepEqual([kind, positions["shop"], changes], ["diff", 1, { items: { insert: item(1).item, delete: [] } }]);
-  assert.equal(faults.cuts, 1);
+  check();
 });
 
 test("a client that was told of one gateway learns of the other, and goes there when its own is silent", async (t) => {
@@ -30,11 +29,16 @@ test("a client that was told of one gateway learns of the other, and goes there 
 test("a watch leaves a gateway that is slow but never silent", async (t) => {
   const cluster = await Cluster.start(t);
   const faults: Faults = {};
-  const spying = t.mock.fn(fetch);
   const gateways = [await relay(t, cluster.gateways[0], faults), cluster.gateways[1]];
+  // A gateway that has never answered promptly would pass for a far one.
+  const spying = t.mock.fn<typeof fetch>(async (url, options) => {
+    const began = performance.now();
+    const response = await fetch(url, options);
+    if (url === `${gateways[0]}/readyz` && response.ok && performance.now() - began < 50) faults.delayMs = 500;
+    return response;
+  });
   const watch = cluster.client("tenant:acme", { gateways, fetch: spying }).watch("items", { progressMs: 10 });
   await next(watch);
-  faults.delayMs = 500;
   const diff = next(watch);
   await waitFor(() =>
     spying.mock.calls.some((call) => String(call.arguments[0]).startsWith(`${gateways[1]}/v1/watch`)),
