@@ -242,7 +242,8 @@ def compete(dice):
 def ask(dice):
     time.sleep(dice.uniform(0, 0.6))
     reader = dice.choice(readers)
-    at = {"cursor": dice.choice(seen)["cursor"]} if (seen := reader.seen[-30:]) and dice.randrange(2) else {}
+    event = dice.choice(seen) if (seen := reader.seen[-30:]) and dice.randrange(2) else None
+    at = {"cursor": event["cursor"]} if event else {}
     if reader.who == "operator":
         sources = dice.sample(["busy", "firewall", "waivers"], dice.randint(1, 3))
         supposed = {source: change(source, record.states[source][-1], dice) for source in sources}
@@ -253,7 +254,9 @@ def ask(dice):
     status, reply = cluster.once(reader.who, "POST", "/v1/ask", {"rules": QUERIES[query]} | at, timeout=4)
     counts[f"ask: {status}"] += 1
     if status == 200:
-        expect("X6", reply | at == reply, (at, reply))
+        # The reply has the cut's cursor. In the id of a `progress` event, a suffix follows that.
+        named = {"cut": event["cut"], "cursor": event["cursor"].partition("~")[0]} if event else {}
+        expect("X6", reply | named == reply, (at, reply))
         record.questions.append((reader.who, query, reply))
 
 

@@ -7,7 +7,6 @@ first adds a column to a source. Odd seeds have a short retention. It needs nft.
 
 import http.client
 import random
-import shutil
 import sys
 import time
 from contextlib import closing, suppress
@@ -108,20 +107,6 @@ def revise(dice):
     counts[f"apply: exit {status}"] += 1
     if status == 0:
         racks[:] = 0, 1, 2
-
-
-def restart(dice):
-    """One host or all crash, and may lose all folders but their log servers'."""
-    time.sleep(dice.uniform(8, 20))
-    with cluster.restarting:
-        hosts = dice.sample([1, 2, 3], dice.choice([1, 1, 3]))
-        folders = [node["dir"] for host in hosts for node in cluster.nodes(host=host) if node["role"] != "log"]
-        cluster.crash(*hosts)
-        for folder in folders * dice.randrange(2):
-            shutil.rmtree(folder, ignore_errors=True)
-        for host in hosts:
-            cluster.launch(host)
-    counts["faults"] += 1
 
 
 def list_cuts(_):
@@ -247,7 +232,7 @@ with Hosts(FILES, "--retention", f"{RETENTION}s") as cluster:
     readers += [Reader(list(QUERIES), "all"), Reader(["ends", "ports"], "some"), Reader(["sizes"], "one")]
     with Loops(list_cuts, *(reader.read for reader in readers)):
         with Loops(*map(writer, RELATIONS)):
-            with Loops(lambda dice: time.sleep(dice.uniform(0, 4)) or cluster.fault(dice), restart, revise):
+            with Loops(lambda dice: time.sleep(dice.uniform(0, 4)) or cluster.fault(dice), cluster.restart, revise):
                 time.sleep(SECONDS)
             cluster.settle()
             time.sleep(10)

@@ -5,6 +5,7 @@ record, and the verdict.
 import http.client
 import os
 import random
+import shutil
 import signal
 import subprocess
 import sys
@@ -143,11 +144,29 @@ class Hosts(Cluster):
                 for each in hosts:
                     self.launch(each)
 
+    def restart(self, dice):
+        """One host or all crash, and may lose all folders but their log servers'."""
+        time.sleep(dice.uniform(8, 20))
+        with self.restarting:
+            hosts = dice.sample([1, 2, 3], dice.choice([1, 1, 3]))
+            folders = [node["dir"] for host in hosts for node in self.nodes(host=host) if node["role"] != "log"]
+            self.crash(*hosts)
+            for folder in folders * dice.randrange(2):
+                shutil.rmtree(folder, ignore_errors=True)
+            for host in hosts:
+                self.launch(host)
+        counts["faults"] += 1
+
     def settle(self):
         ready = wait_for(
             lambda: all(self.once(None, "GET", "/readyz", url=url, timeout=5)[0] == 200 for url in self.urls()), 90
         )
         expect("Q20", ready, "a gateway is not ready 90 s after the last fault")
+
+    def keep_if_broken(self):
+        if problems and not SABOTAGE:
+            os.environ["KEEP"] = "1"
+            print("kept", self.folder)
 
 
 class Subscriber:
