@@ -94,15 +94,24 @@ Then all are rebuilt alone by id, from a state that has no past, and those that 
 | Rebuild all at once, without letting the rest make the step. | A rebuild is not held to `work`, so a runaway among them could take thousands of quotas. |
 | Also rebuild all if a cache's update did not fit. | It was built. It lost the credit for a key that a query has left, which a test holds, and no seed needed it. |
 
-**The cost.** A step beyond twice a limit rebuilds all of its tenant's queries once. That was not measured. In that rebuild, the credit for cached rows that nobody reads any more is shared among all who have gained some.
+**The cost.** A step beyond twice a limit rebuilds all of its tenant's queries once. That was not measured.
 
-## What is left
+## That fix missed an overflow
 
-Two seeds still disagree, and their tests in `engine/tests/delta/verdicts.rs` expect that. Neither cause has been found.
+It was dca99cc6, and 6dae7d7c took it out: `queries_that_share_their_shapes_agree_with_those_that_do_not` failed at seed 1392, where one of two tenants did not report a query's overflow.
 
-- Seed 16, where queries change the keys that they read. By reading, one tenant may pass twice its limit only briefly and the other not at all, so that only one shares that credit.
-- Seed 123, after a gap, where queries with long answers share a plan.
+**The cause.** The fix made the queue of runs pause whenever a group had been split. The changes were then routed again for the members that had been rewound, while a query that had run out of fuel still waited.
+That one had no reads, so the new routes had nothing for it, and it missed its cut. It was the fault of seed 604 above, and could have lost a diff as well as an error.
 
-## That fix was taken out again
-It is dca99cc6, with its test of random overloads. `queries_that_share_their_shapes_agree_with_those_that_do_not` then failed at seed 1392: of two tenants with the same queries,
-one did not report the overflow of a query, and the other did. The cause has not been looked for. A missed error is worse than a wrong preview, so the commit was reverted, and the bug is open as before.
+**The fix.** Changes are routed again only when no query waits, and an assertion says so.
+
+## The last disagreements
+
+Two of 2,100 cuts still disagreed, and more seeds showed eight more. Now none of 14,000 does (`SEEDS=2000`).
+
+| seeds | cause | fix |
+|---|---|---|
+| 16 and those eight | A group failed after it had fetched rows, which count only once the views are committed. So the other groups were dissolved only then, and their members seemed not to have grown. | Groups are dissolved before the views are committed, if the tenant would be beyond its limit with those rows and with the texts that its views lose. |
+| 123 | A member's footprint counted the column of its id and the group's indexes. | A footprint counts a row's own values and a fixed amount. |
+
+The first guess for seed 16 was the credit for cached rows that a restarted query had read, which was shared out by estimate. That credit is now exact, as the keys are noted before the restart. It mended no seed by itself.

@@ -14,6 +14,7 @@ use foldhash::HashMap;
 use crate::{
     Tenant,
     public::{SharedRow, hash_key},
+    read_set::QuerySlot,
     verdict::{Growth, Need},
 };
 
@@ -31,6 +32,14 @@ impl Tenant {
     pub(crate) fn note_freed(&mut self, query: QueryId, need: Need) {
         let freed = self.freed.entry(query).or_default();
         *freed = *freed + need;
+    }
+
+    /// Some queries that run alone are about to be restarted. They keep the credit for the rows that go with their keys.
+    pub(crate) fn note_forgotten_keys(&mut self, slots: &[QuerySlot]) {
+        let ids = HashMap::from_iter(slots.iter().map(|&slot| (slot, self.query(slot).id)));
+        let paths = Vec::from_iter(self.views.caches().flat_map(|(_, paths)| paths).map(|(path, _)| path));
+        self.forgotten_keys
+            .extend(self.reads.ever_read(&paths).filter_map(|(key, slot)| Some((key, *ids.get(&slot)?))));
     }
 
     /// What so many rows of some views are charged for their indexes, each with its view.
@@ -55,17 +64,17 @@ impl Tenant {
 
     /// What the caches have gained since the last verdict. Up to as much of what they have lost counts as freed.
     pub(crate) fn cache_growths(&self, are_all_rebuilt: bool) -> Vec<Growth> {
-        let (mut growths, rebuilt) = (Vec::new(), BTreeSet::from_iter(self.freed.keys().copied()));
+        let mut growths = Vec::new();
         for (view, changed) in self.views.changed() {
             let (gained, all) = self.bytes_by_readers(view, &changed, Sign::Insert);
             if gained.is_empty() {
                 continue;
             }
             let (lost, all_lost) = self.bytes_by_readers(view, &changed, Sign::Delete);
-            // A rebuild forgets which keys its query has read. So the rows that nobody is known to have left are shared among those.
-            let (left, lost) = (lost.get(&Vec::new()).copied().unwrap_or(0), by_query(&lost, all_lost));
+            // A rebuild of all forgets who has read which keys. So the rows that nobody is known to have left are shared.
+            let left = lost.get(&Vec::new()).copied().filter(|_| are_all_rebuilt).unwrap_or(0);
+            let lost = by_query(&lost, all_lost);
             for (query, bytes) in by_query(&gained, all) {
-                let left = if are_all_rebuilt || rebuilt.contains(&query) { left } else { 0 };
                 let share = (i128::from(bytes) * i128::from(left) / i128::from(all.max(1))).min(bytes.into()) as i64;
                 let freed = bytes.min(share + lost.get(&query).unwrap_or(&0));
                 growths.push(Growth { query, need: Need::of_bytes(bytes), freed });
@@ -84,8 +93,10 @@ impl Tenant {
         let row_bytes = cache.row_bytes + cache.table.map_or(0, |table| self.views.surcharge(table));
         let (mut all, mut by_key, mut by_readers) = (0, HashMap::<_, i64>::default(), ByReaders::new());
         let mut former = HashMap::<_, Vec<_>>::default();
-        for (key, slot) in self.reads.left().filter(|_| sign == Sign::Delete) {
-            former.entry(key).or_default().push(slot);
+        let id_of = |slot: QuerySlot| self.slots[slot as usize].as_ref().map(|query| query.id);
+        let left = self.reads.left().filter_map(|(key, slot)| Some((key, id_of(slot)?)));
+        for (key, id) in left.chain(self.forgotten_keys.iter().copied()).filter(|_| sign == Sign::Delete) {
+            former.entry(key).or_default().push(id);
         }
         for row in rows {
             let bytes = (row_bytes + texts(row).map(share).sum::<usize>()) as i64;
@@ -98,10 +109,8 @@ impl Tenant {
             read.for_each(|key| *by_key.entry(key).or_default() += bytes);
         }
         for ((path, hash), bytes) in by_key {
-            let slots = self.reads.readers(path, hash).map(|(slot, _)| slot);
-            let slots = slots.chain(former.remove(&(path, hash)).unwrap_or_default());
-            let queries = slots.flat_map(|slot| &self.slots[slot as usize]);
-            let readers = BTreeSet::from_iter(queries.map(|query| query.id));
+            let present = self.reads.readers(path, hash).filter_map(|(slot, _)| id_of(slot));
+            let readers = BTreeSet::from_iter(present.chain(former.remove(&(path, hash)).unwrap_or_default()));
             *by_readers.entry(Vec::from_iter(readers)).or_default() += bytes;
         }
         (by_readers, all)

@@ -14,15 +14,16 @@ use cutwater_engine::{
 };
 use cutwater_plan::QueryId;
 use cutwater_rows::Changes;
+use foldhash::HashMap;
 
 use crate::{
     Outcome, Tenant, clamp_amount,
-    early_verdict::Finished,
+    overload::Phase,
     read_set::QuerySlot,
     rebuild::Basis,
     routing::Routes,
-    shapes::Batch,
-    verdict::{Growth, Need, Rank},
+    shapes::{Batch, ShapeKey},
+    verdict::Growth,
 };
 
 /// With less fuel than this, nothing begins that is slow to undo, or whose work is not all metered.
@@ -42,11 +43,9 @@ pub(crate) struct Commit {
     pub growths: Vec<Growth>,
     /// The same of the summaries, in bytes.
     pub summary_growths: Vec<(TableId, i64)>,
-    /// What the `early_verdict` goes by, and for each measure the least growth for which it has ended a query.
-    pub finished: Finished,
-    pub least_ended: [Option<Rank>; 3],
-    /// What the tenant needed when that had last looked at its memory.
-    pub judged: Need,
+    pub phase: Phase,
+    /// Whether the step is to [end early](Tenant::end_step_early).
+    pub is_ending_early: bool,
     pub routes: Option<Routes>,
     /// The queries that have yet to run, the next one last.
     pub waiting: Vec<QuerySlot>,
@@ -55,6 +54,8 @@ pub(crate) struct Commit {
     /// The queries that have yet to be added, and the group that some are joining.
     pub batches: VecDeque<Batch>,
     pub joined: Option<QuerySlot>,
+    /// Of each shape, the first query that comes back from a suspension.
+    pub first_resumed: HashMap<ShapeKey, QueryId>,
     /// The work that it has done.
     pub work: u64,
     pub outcomes: Vec<(QueryId, Outcome)>,
@@ -144,9 +145,6 @@ impl Tenant {
     }
 
     fn advance(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
-        if !self.removed.is_empty() {
-            commit.finished = Finished::default();
-        }
         self.apply_removals();
         commit.basis = self.rebuilding.or(commit.basis);
         for slots in [&mut commit.waiting, &mut commit.rewound] {
@@ -188,7 +186,7 @@ impl Tenant {
         while !self.added.is_empty() {
             self.check_turn(commit)?;
             if commit.batches.is_empty() {
-                commit.batches = self.plan_batches();
+                commit.batches = self.plan_batches(&mut commit.first_resumed);
             }
             let mut batch = commit.batches.pop_front().expect("a batch for each query");
             let started = self.start_some(&mut batch, commit);
@@ -224,17 +222,26 @@ impl Tenant {
             self.start_parts(commit)?;
             self.release_retired(commit);
             self.run_waiting(commit)?;
-            if !commit.rewound.is_empty() {
+            if !self.parts.is_empty() {
+                continue;
+            }
+            if commit.is_ending_early {
+                self.prepare_early_end(commit)?;
+            } else if !commit.rewound.is_empty() {
+                assert!(
+                    commit.waiting.is_empty(),
+                    "a query that was interrupted has no reads, and would lose its routes"
+                );
                 self.route(commit)?;
-                commit.waiting.append(&mut commit.rewound);
+                commit.waiting = std::mem::take(&mut commit.rewound);
                 self.put_in_order(&mut commit.waiting);
-            } else if self.parts.is_empty() && !self.dissolve_for_verdict(commit)? {
+            } else if !self.dissolve_for_verdict(commit)? {
                 let joined = commit.joined.take().and_then(|slot| self.slots[slot as usize].as_mut()?.group.as_mut());
                 joined.into_iter().for_each(|group| group.joining = Vec::new());
                 commit.routes = Some(Routes::default());
                 self.commit_views();
-                // What a failed run has fetched counts only from now on, if others read it.
-                if !self.dissolve_for_verdict(commit)? {
+                // The check above only has bounds to go by.
+                if !self.dissolve_for_verdict(commit)? && !self.begin_reloading(commit) {
                     self.settle(commit);
                     return Ok(());
                 }
@@ -242,9 +249,18 @@ impl Tenant {
         }
     }
 
+    /// Ends the step early, unless groups have to be dissolved and rewound first. What their members had is not known otherwise.
+    fn prepare_early_end(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
+        commit.check_ample_fuel()?;
+        if !self.dissolve(commit) {
+            self.end_step_early(commit);
+        }
+        Ok(())
+    }
+
     /// Dissolves the groups if the verdict might end a query. Returns whether it has.
     fn dissolve_for_verdict(&mut self, commit: &mut Commit) -> Result<bool, Interrupted> {
-        if self.shapes.groups == 0 || commit.least_ended == [None; 3] && !self.is_beyond(commit.basis) {
+        if self.shapes.groups == 0 || !self.is_beyond(commit.basis) {
             return Ok(false);
         }
         commit.check_ample_fuel().map(|()| self.dissolve(commit))
@@ -257,7 +273,7 @@ impl Tenant {
     }
 
     pub(crate) fn commit_views(&mut self) {
-        self.doubt_deleted_texts();
+        self.views.doubt(self.deleted_text_bytes());
         if self.most_bytes() + self.abandoned_bytes as i64 > self.limit(None).size.bytes {
             self.forget_texts_of_views();
         }

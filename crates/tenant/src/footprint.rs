@@ -17,6 +17,9 @@ use crate::{
     verdict::{Measure, Need},
 };
 
+/// What a row counts for beside its values. Its real indexes play no part, as a group has others than a query that runs alone.
+const ROW_BYTES: usize = 96;
+
 pub(crate) struct Footprints(BTreeMap<QueryId, Need>);
 
 impl Footprints {
@@ -49,7 +52,9 @@ fn footprints(query: &Query, symbols: &Symbols) -> impl Iterator<Item = (QueryId
         let is_tagged = query.group.as_ref().map_or(Some(&false), |group| group.is_tagged.get(at));
         let is_summary = store.summaries.iter().any(|summary| summary.table as usize == at);
         let Some(&is_tagged) = is_tagged.filter(|_| !is_summary) else { continue };
-        let (offsets, row_bytes) = (table.symbol_offsets(), table.row_bytes());
+        let member_bytes = if is_tagged { size_of::<QueryId>() } else { 0 };
+        let (offsets, row_bytes) =
+            (table.symbol_offsets(), ROW_BYTES + size_of::<u32>() * table.width() - member_bytes);
         for row in table.ids() {
             let texts = table.key(row, &offsets).map(|word| Symbols::bytes_of(symbols.text(word).len()));
             let size = if is_tagged { own.entry(member_of(table, row)).or_default() } else { &mut common };

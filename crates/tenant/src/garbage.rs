@@ -59,12 +59,11 @@ impl Tenant {
         }
     }
 
-    /// Caches and queries may be left alone with the texts that its own views lose in this step.
-    pub(crate) fn doubt_deleted_texts(&mut self) {
-        if self.makes_texts || self.views.caches_texts() {
-            let deleted = self.views.own_tables().map(|table| changed_text_bytes(table, -1, &self.context.symbols));
-            self.views.doubt(deleted.sum());
-        }
+    /// At least the memory of the texts that its own views lose in this step, if caches or queries may be left alone with them.
+    pub(crate) fn deleted_text_bytes(&self) -> usize {
+        let may_be_held = self.makes_texts || self.views.caches_texts();
+        let tables = self.views.own_tables().filter(|_| may_be_held);
+        tables.map(|table| changed_text_bytes(table, -1, &self.context.symbols)).sum()
     }
 
     pub(crate) fn sweep_now(&mut self) {

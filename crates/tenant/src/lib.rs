@@ -11,11 +11,11 @@
 mod blame;
 mod cache;
 mod commit;
-mod early_verdict;
 mod footprint;
 mod garbage;
 mod group;
 mod made_texts;
+mod overload;
 mod parallel;
 mod public;
 mod query;
@@ -40,6 +40,7 @@ use cutwater_engine::{
     Patience,
     budget::{Budget, Meter, OverBudget, Size},
     eval::join::Context,
+    views::PathId,
 };
 use cutwater_plan::QueryId;
 use cutwater_rows::{Changes, ChangesBuilder, Type, Value};
@@ -113,6 +114,8 @@ pub struct Tenant {
     grown_views: BTreeMap<usize, i64>,
     /// What each query has given up since the last verdict, and so may take again without having grown.
     freed: BTreeMap<QueryId, Need>,
+    /// The keys of public views that queries had read when they were restarted, since the last verdict.
+    forgotten_keys: Vec<((PathId, u32), QueryId)>,
     /// That of the context is smaller if the budget is.
     parallelism: Parallelism,
     context: Context,

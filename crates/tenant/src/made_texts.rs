@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use cutwater_plan::QueryId;
 use cutwater_store::{
     symbols::Symbols,
-    table::{Table, hash::RowId},
+    table::{OLD, Table, hash::RowId},
 };
 use foldhash::{HashMap, HashSet};
 
@@ -66,6 +66,18 @@ impl MadeTexts {
 }
 
 impl Tenant {
+    /// Some tables of a query are about to be emptied.
+    pub(crate) fn note_lost_texts<'t>(&mut self, query: QueryId, tables: impl Iterator<Item = &'t Table>) {
+        for table in tables {
+            let lost = table.ids().filter(|&row| table.flags(row) & OLD != 0).map(|row| (row, -1));
+            self.made_texts.note(query, table, lost, &self.context.symbols);
+        }
+        if let Some(counts) = self.made_texts.0.get_mut(&query) {
+            counts.retain(|_, change| *change != 0);
+            counts.shrink_to_fit();
+        }
+    }
+
     /// Leaves out the texts that are in the views that are read, as no query has made those. Until the views are committed, that includes their old rows.
     pub(crate) fn forget_texts_of_views(&mut self) {
         if self.made_texts.is_empty() {

@@ -262,6 +262,12 @@ impl Query {
         self.uncounted = Uncounted::All;
     }
 
+    /// Forgets its answer, so that its next run gives all of it. Returns how large that was.
+    pub fn clear_answer(&mut self) -> i64 {
+        self.derived.store.tables[self.answer as usize].clear();
+        std::mem::take(&mut self.answer_bytes)
+    }
+
     /// Brings `size` up to date, and returns by how much it grew.
     pub fn measure(&mut self) -> Size {
         let Derived { code, store, .. } = &self.derived;

@@ -173,8 +173,19 @@ impl ReadSet {
 
     /// Each of those keys with the query that may have left it, unless that has been forgotten since.
     pub fn left(&self) -> impl Iterator<Item = ((PathId, u32), QuerySlot)> {
-        let left = self.left.iter().map(|&(path, hash, id)| ((path, hash), &self.subscribers[id as usize]));
-        left.filter(|(_, subscriber)| subscriber.is_live).map(|(key, subscriber)| (key, subscriber.slot))
+        self.of_live(&self.left)
+    }
+
+    /// The keys along some paths that are read, or have been since the last verdict, each with its query. This scans those paths.
+    pub fn ever_read(&self, paths: &[PathId]) -> impl Iterator<Item = ((PathId, u32), QuerySlot)> {
+        let keys = paths.iter().flat_map(|&path| self.hashes(path).into_iter().map(move |hash| (path, hash)));
+        let present = keys.flat_map(|key| self.readers(key.0, key.1).map(move |(slot, _)| (key, slot)));
+        present.chain(self.of_live(&self.ended).filter(|(key, _)| paths.contains(&key.0))).chain(self.left())
+    }
+
+    fn of_live(&self, reads: &[(PathId, u32, SubscriberId)]) -> impl Iterator<Item = ((PathId, u32), QuerySlot)> {
+        let reads = reads.iter().map(|&(path, hash, id)| ((path, hash), &self.subscribers[id as usize]));
+        reads.filter(|(_, subscriber)| subscriber.is_live).map(|(key, subscriber)| (key, subscriber.slot))
     }
 
     pub fn forget_left(&mut self) {

@@ -40,18 +40,20 @@ pub(crate) struct Rebuild {
     pub is_long: bool,
     /// Whether the work of a long one has not been either, so that it tries another order of joins.
     pub is_from_filters: bool,
+    /// Whether its query has been within its work at this cut, whatever the basis.
+    pub is_judged: bool,
 }
 
 impl Rebuild {
-    pub const REWIND: Rebuild = Rebuild { basis: Basis::Passed, rewinds: true, is_long: false, is_from_filters: false };
+    pub const REWIND: Rebuild = Rebuild { rewinds: true, ..Rebuild::new(Basis::Passed) };
 
-    pub fn new(basis: Basis) -> Rebuild {
-        Rebuild { basis, rewinds: false, is_long: false, is_from_filters: false }
+    pub const fn new(basis: Basis) -> Rebuild {
+        Rebuild { basis, rewinds: false, is_long: false, is_from_filters: false, is_judged: false }
     }
 
     /// Whether its query may be a runaway.
     fn is_unjudged(self) -> bool {
-        self.basis != Basis::Passed && !self.rewinds
+        self.basis != Basis::Passed && !self.rewinds && !self.is_judged
     }
 }
 

@@ -6,7 +6,7 @@ use cutwater_engine::{
     eval::{Run, join::Scratch, store::Uncounted},
 };
 use cutwater_plan::QueryId;
-use cutwater_store::{symbols::Symbols, table::OLD};
+use cutwater_store::symbols::Symbols;
 
 use crate::{
     Outcome, Tenant, clamp_amount,
@@ -15,7 +15,7 @@ use crate::{
     query::{Query, Registration},
     read_set::QuerySlot,
     rebuild::{Basis, Rebuild},
-    routing::{QueryRecorder, Routes},
+    routing::QueryRecorder,
     shapes::Common,
     verdict::{Growth, Need},
 };
@@ -53,8 +53,7 @@ impl Tenant {
         let (&(id, ref new), is_group, before) = (&queries[0], common.is_some(), self.need());
         let work = if new.rebuild.is_some() { u64::MAX } else { self.step_work() };
         let patience = if is_group { &None } else { &new.patience };
-        let is_alone = !is_group && commit.basis.is_none();
-        let headroom = if is_alone { self.own_headroom(None, None) } else { self.headroom(commit.basis, None) };
+        let headroom = if is_group { self.headroom(commit.basis, None) } else { self.own_headroom(commit.basis, 0) };
         let allowance = Allowance { work, headroom, patience };
         let bytes = self.limit(commit.basis).size.bytes;
         self.views.budget = self.ceiling(commit.basis).size.bytes as usize;
@@ -89,8 +88,8 @@ impl Tenant {
 
     fn fail(&mut self, id: QueryId, reason: OverBudget, commit: &mut Commit) {
         self.has_lost_queries = true;
-        // It may have made this step in a group already.
-        if self.last_answers.remove(&id).is_some() {
+        // It may have made this step already, just now or in a group.
+        if self.last_answers.remove(&id).is_some() || commit.outcomes.last().is_some_and(|(of, _)| *of == id) {
             commit.outcomes.retain(|(of, outcome)| *of != id || matches!(outcome, Outcome::Failed(_)));
         }
         commit.outcomes.push((id, Outcome::Failed(reason)));
@@ -101,18 +100,27 @@ impl Tenant {
         if self.is_replaying { self.highest.work.saturating_mul(REPLAY_BUDGETS) } else { self.budget.work }
     }
 
+    /// Runs those that wait, until some have to move. In a step that ends early, it only rewinds.
     pub(crate) fn run_waiting(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
+        let mut is_sorted = false;
         loop {
-            self.judge_memory_early(commit)?;
-            let Some(&slot) = commit.waiting.last() else { return Ok(()) };
+            self.make_room(commit)?;
+            let rewinds = |&slot: &QuerySlot| self.query(slot).rebuild.is_some_and(|rebuild| rebuild.rewinds);
+            if commit.is_ending_early && !(is_sorted && commit.waiting.last().is_some_and(rewinds)) {
+                commit.waiting.sort_by_key(rewinds);
+                is_sorted = true;
+            }
+            let is_next = |slot: &&QuerySlot| self.parts.is_empty() && (!commit.is_ending_early || rewinds(slot));
+            let Some(&slot) = commit.waiting.last().filter(is_next) else { return Ok(()) };
             self.check_turn(commit)?;
             if self.query(slot).group.as_ref().is_some_and(|group| group.members.len() > LIGHT_MEMBERS) {
                 commit.check_ample_fuel()?;
             }
-            self.run_next(slot, commit)?;
-            if self.abandoned_bytes as u64 > self.budget.bytes {
-                self.end_step_early(commit);
-            }
+            self.views.skips_fetches = commit.is_ending_early;
+            let ran = self.run_next(slot, commit);
+            self.views.skips_fetches = false;
+            ran?;
+            commit.is_ending_early |= self.abandoned_bytes as u64 > self.budget.bytes;
         }
     }
 
@@ -122,7 +130,7 @@ impl Tenant {
         let (before, fetched) = (self.need(), self.fetched_bytes());
         let (id, is_group, is_moving) = (query.id, query.group.is_some(), query.is_moving);
         let rewinds = query.rebuild.is_some_and(|rebuild| rebuild.rewinds);
-        let is_step_alone = !is_group && query.rebuild.is_none() && commit.basis.is_none();
+        let most_bytes = self.limit(query.rebuild.map(|rebuild| rebuild.basis)).size.bytes;
         let ran = self.try_run(&mut query, slot, commit);
         if ran.is_err() {
             self.restart(&mut query, slot);
@@ -130,18 +138,17 @@ impl Tenant {
         let error =
             (matches!(ran, Ok(Err(Limit::Error))) && !is_group).then(|| query.derived.error(&self.context.symbols));
         self.queries_size = self.queries_size + query.measure();
+        // With another past, the meter would have stopped it.
+        let is_too_large = !is_group && !rewinds && query.size.bytes > most_bytes;
         self.slots[slot as usize] = Some(query);
         if !is_group && !is_moving {
             // What it has fetched or made is the growth of all who come to need that.
             let shared = Need::of_bytes(self.fetched_bytes() as i64 - fetched as i64);
             commit.growths.push(Growth { query: id, need: self.need() - before - shared, freed: 0 });
         }
-        let Err(limit) = ran? else {
+        let Err(limit) = ran?.and(if is_too_large { Err(Limit::Bytes) } else { Ok(()) }) else {
             commit.waiting.pop_if(|_| is_moving || !rewinds);
             commit.rewound.extend(is_moving.then_some(slot));
-            if is_step_alone {
-                self.judge_early(id, (self.need() - before).size.rows, commit);
-            }
             return Ok(());
         };
         commit.waiting.pop();
@@ -166,8 +173,10 @@ impl Tenant {
             Some(rebuild) => self.long_work(rebuild),
         };
         let basis = query.rebuild.map(|rebuild| rebuild.basis);
-        let is_alone = query.group.is_none() && commit.basis.is_none();
-        let headroom = if is_alone { self.own_headroom(basis, Some(query)) } else { self.headroom(basis, Some(query)) };
+        let headroom = match query.group {
+            Some(_) => self.headroom(basis, Some(query)),
+            None => self.own_headroom(basis, query.answer_bytes),
+        };
         let (before, is_from_scratch) = (self.work, query.uncounted == Uncounted::All);
         let ran =
             self.attempt(commit, Allowance { work, headroom, patience: &patience }, |tenant, commit, meter| {
@@ -198,30 +207,11 @@ impl Tenant {
         }
     }
 
-    /// Frees what failed queries have fetched. The views then no longer tell what has changed, so the queries that have
-    /// yet to run start from scratch.
-    fn end_step_early(&mut self, commit: &mut Commit) {
-        commit.waiting.append(&mut commit.rewound);
-        commit.routes = Some(Routes::default());
-        self.moving.values_mut().for_each(|query| query.rebuild = Some(Rebuild::new(Basis::Merged)));
-        for &slot in &commit.waiting {
-            let needs_step = |query: &mut Box<Query>| {
-                query.uncounted == Uncounted::Changes || query.rebuild.is_some_and(|rebuild| rebuild.rewinds)
-            };
-            if let Some(query) = self.slots[slot as usize].take_if(needs_step) {
-                self.rebuild_alone(query, slot);
-            }
-        }
-        self.commit_views();
-    }
-
     /// Puts a query back into its slot, to be rebuilt. What it had is then not its growth.
     pub(crate) fn rebuild_alone(&mut self, mut query: Box<Query>, slot: QuerySlot) {
         let before = self.need();
-        for table in query.tables_of_made_texts().filter(|table| !std::ptr::eq(*table, query.answer_table())) {
-            let lost = table.ids().filter(|&row| table.flags(row) & OLD != 0).map(|row| (row, -1));
-            self.made_texts.note(query.id, table, lost, &self.context.symbols);
-        }
+        let others = query.tables_of_made_texts().filter(|table| !std::ptr::eq(*table, query.answer_table()));
+        self.note_lost_texts(query.id, others);
         self.restart(&mut query, slot);
         self.note_freed(query.id, before - self.need());
         (query.rebuild, query.is_moving) = (Some(Rebuild::new(Basis::Merged)), false);

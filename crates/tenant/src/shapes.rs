@@ -136,7 +136,14 @@ impl Tenant {
     }
 
     /// Divides the queries that are to be added into batches, in the order of their first ids.
-    pub(crate) fn plan_batches(&mut self) -> VecDeque<Batch> {
+    ///
+    /// Each is judged as it comes. So those that have been suspended come shape by shape whether or not they share a plan, which
+    /// depends on the tenant's past.
+    pub(crate) fn plan_batches(&mut self, first_resumed: &mut HashMap<ShapeKey, QueryId>) -> VecDeque<Batch> {
+        let resumed_shape = |added: &Registration| added.before.as_ref().and_then(|_| added.shape());
+        for (shape, id) in self.added.iter().filter_map(|(&id, added)| Some((resumed_shape(added)?, id))) {
+            first_resumed.entry(shape).or_insert(id);
+        }
         let mut by_shape = IndexMap::<_, (usize, Arc<Template>), RandomState>::default();
         let may_recruit = self.shapes.merge_at.is_none() && !self.shapes.by_key.is_empty();
         for added in self.added.values().take_while(|_| may_recruit) {
@@ -159,7 +166,8 @@ impl Tenant {
                 planned.extend(queries.into_iter().map(|id| VecDeque::from([id])));
             }
         }
-        planned.sort_by_key(|queries| queries[0]);
+        let place = |id| resumed_shape(&self.added[&id]).map_or(id, |shape| first_resumed[&shape]);
+        planned.sort_by_cached_key(|queries| (place(queries[0]), queries[0]));
         planned.into_iter().map(|queries| Batch { queries, is_apart: false }).collect()
     }
 

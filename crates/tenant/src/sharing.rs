@@ -34,7 +34,10 @@ impl Tenant {
                 match self.afford(view, version).or_else(|_| self.swept().afford(view, version)) {
                     Ok(update) => break update,
                     Err(_) if self.dissolve(&mut Commit::default()) => {}
-                    Err(slots) => slots.into_iter().for_each(|slot| self.rebuild_or_fail(slot)),
+                    Err(slots) => {
+                        self.note_forgotten_keys(&slots);
+                        slots.into_iter().for_each(|slot| self.rebuild_or_fail(slot));
+                    }
                 }
             };
             self.views.advance(view, update, &mut self.context.symbols);

@@ -20,6 +20,7 @@ use crate::{
     commit::Commit,
     footprint::Footprints,
     made_texts::{Text, TextGrowth},
+    overload::Phase,
     query::Query,
     rebuild::Basis,
 };
@@ -122,9 +123,11 @@ impl Tenant {
         size.rows as u64 <= rows / 4 * 3 && size.bytes.max(answers) as u64 <= bytes / 4 * 3
     }
 
-    /// Whether the verdict might end a query.
+    /// Whether the verdict might end a query. What a failed run has fetched and the texts that views have lost count only once
+    /// the views are committed, but who has grown cannot be found out then.
     pub(crate) fn is_beyond(&mut self, basis: Option<Basis>) -> bool {
-        let limit = self.limit(basis);
+        let pending = self.abandoned_bytes + self.deleted_text_bytes().min(self.view_symbol_bytes);
+        let limit = self.limit(basis) - Need::of_bytes(pending as i64);
         if self.most_bytes() > limit.size.bytes {
             self.sweep_now();
         }
@@ -147,12 +150,9 @@ impl Tenant {
         Need { size, answers: left.answers.min(limit.answers - answer).max(0) }
     }
 
-    /// Gives the verdict on the queries that have run. Only between steps.
-    pub(crate) fn settle(&mut self, commit: &mut Commit) {
-        let shared = &OnceCell::new();
-        self.finish_early_verdict(commit, shared);
-        let limit = self.limit(commit.basis);
-        let (before, grown) = (self.before.take(), OnceCell::new());
+    /// Ends those that have grown most, until the tenant is within a limit. Only between steps.
+    pub(crate) fn end_culprits(&mut self, limit: Need, commit: &mut Commit) {
+        let (before, grown, shared) = (self.before.clone(), OnceCell::new(), &OnceCell::new());
         let before = before.as_deref().map(|before| (before, &grown));
         for round in 0.. {
             let Some((mut ranked, exceeded, measure)) = self.rank(limit, (commit, shared), before) else { break };
@@ -165,7 +165,12 @@ impl Tenant {
                 .extend(culprits.into_iter().map(|id| (id, Outcome::Failed(self.budget.exceeded(exceeded)))));
             self.commit_views();
         }
-        commit.basis = None;
+    }
+
+    /// Gives the verdict on the queries that have run. Only between steps.
+    pub(crate) fn settle(&mut self, commit: &mut Commit) {
+        self.end_culprits(self.limit(commit.basis), commit);
+        (commit.basis, commit.phase, self.before) = (None, Phase::Adding, None);
         commit.growths.clear();
         commit.summary_growths.clear();
         self.views.forget_changed();
@@ -175,7 +180,7 @@ impl Tenant {
         if is_inexact && self.most_bytes() > clamp_amount(self.budget.bytes) {
             self.sweep_now();
         }
-        (self.grown_views, self.freed, self.made_texts) = Default::default();
+        (self.grown_views, self.freed, self.forgotten_keys, self.made_texts) = Default::default();
         (self.settled, self.staged_bytes) = (self.need(), 0);
     }
 
@@ -236,7 +241,8 @@ impl Tenant {
         // Who has the last index of a view changes as queries fail.
         let (indexes, mut sums) = (self.index_growths(), BTreeMap::<_, (i64, i64)>::new());
         let growths = commit.growths.iter().chain(shared).chain(&indexes);
-        for growth in growths.filter(|growth| self.slot_of.contains_key(&growth.query)) {
+        let is_loaded = |query| self.slot_of.get(&query).is_some_and(|&slot| self.query(slot).rebuild.is_none());
+        for growth in growths.filter(|growth| is_loaded(growth.query)) {
             let (gained, freed) = sums.entry(growth.query).or_default();
             *gained += measure(growth.need);
             *freed += measure(Need::of_bytes(growth.freed));

@@ -113,6 +113,8 @@ pub(crate) struct Views {
     /// The numbers of the views that queries read, and whether all count as such.
     read: Vec<usize>,
     pub are_all_read: bool,
+    /// Whether the query that runs is only being measured, and will forget its reads.
+    pub skips_fetches: bool,
     /// At least the memory of the texts that are doubtful, as `garbage` tells.
     pub doubtful_bytes: usize,
     /// How many rows have ever been fetched.
@@ -342,6 +344,9 @@ impl Views {
         symbols: &mut Symbols,
         meter: &mut Meter,
     ) -> Metered {
+        if self.skips_fetches {
+            return Ok(());
+        }
         let (view, columns) = self.path(path).public.as_deref().cloned().expect("a path into a public view");
         let cache = self.caches.get_mut(&view).expect("a shared view");
         let (public, table) = (cache.view.clone(), cache.table.expect("a view with a path"));

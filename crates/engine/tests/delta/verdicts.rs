@@ -291,17 +291,6 @@ fn those_that_gain_most_rows_end_until_the_rest_fit_whatever_the_tenants_past() 
 /// Each query has the rows of its key, as numbers, as texts of its own, as texts that others make too, or as a long answer.
 #[test]
 fn memory_ends_the_same_queries_whatever_the_tenants_past() {
-    let padding = "x".repeat(60);
-    let rules = |kind: u8, key: u64| match kind {
-        0 => format!(
-            r#".decl t(a: number, b: number) t(b, i) :- step({key}, b), i = range(0, 3). answer("", 0) :- t(-1, _)."#
-        ),
-        1 | 2 => format!(
-            r#".decl t(s: symbol) t(cat("{padding}{}", to_string(b))) :- step({key}, b). answer(s, 0) :- t(s), strlen(s) < 2."#,
-            if kind == 1 { key } else { 99 }
-        ),
-        _ => format!(r#"answer("{padding}{padding}", b) :- step({key}, b)."#),
-    };
     let (seeds, mut contested) = (std::env::var("SEEDS").map_or(300, |seeds| seeds.parse().unwrap()), 0);
     for seed in 0..seeds {
         let rng = &mut fastrand::Rng::with_seed(seed);
@@ -318,7 +307,7 @@ fn memory_ends_the_same_queries_whatever_the_tenants_past() {
             let mut tenant = world.tenant(SMALL, cut, []);
             tenant.group_from(group_from);
             for &key in order {
-                add(&mut tenant, key as u64, "s: symbol, n: number", &rules(kinds[key], key as u64));
+                add(&mut tenant, key as u64, "s: symbol, n: number", &keyed_rules(kinds[key], key));
                 assert_eq!(ended(&mut tenant), [0; 0], "seed {seed}");
             }
             tenant
@@ -341,4 +330,153 @@ fn memory_ends_the_same_queries_whatever_the_tenants_past() {
         contested += u64::from((1..count).contains(&expected.len()));
     }
     assert!(contested > seeds / 2, "{contested}");
+}
+
+/// The rules of a query that has the rows of its key, in one of several forms. `shared` and `score` are public.
+fn keyed_rules(kind: u8, key: usize) -> String {
+    let padding = "x".repeat(60);
+    match kind {
+        0 => format!(
+            r#".decl t(a: number, b: number) t(b, i) :- step({key}, b), i = range(0, 3). answer("", 0) :- t(-1, _)."#
+        ),
+        1 | 2 => format!(
+            r#".decl t(s: symbol) t(cat("{padding}{}", to_string(b))) :- step({key}, b). answer(s, 0) :- t(s), strlen(s) < 2."#,
+            if kind == 1 { key } else { 99 }
+        ),
+        3 => format!(r#"answer("{padding}{padding}", b) :- step({key}, b)."#),
+        4 => format!(r#"answer("", n) :- shared({key}, n), n < 3."#),
+        5 => format!(r#"answer(s, 0) :- score(s, {key}), strlen(s) < 3."#),
+        _ => format!(r#"answer("", n) :- step({}, k), shared(k, n), n < 3."#, 100 + key),
+    }
+}
+
+/// A cut that takes a tenant far beyond its budget.
+struct Overload {
+    world: World,
+    kinds: Vec<u8>,
+    budget: Budget,
+    /// Whether the queries have waited, and come back at that cut.
+    has_gap: bool,
+}
+
+impl Overload {
+    fn new(rng: &mut fastrand::Rng, kinds: &[u8], rows: u64, has_gap: bool) -> Overload {
+        let (count, most, mut world) = (rng.usize(2..12), rng.usize(300..3500), World::default());
+        let kinds = Vec::from_iter((0..count).map(|_| kinds[rng.usize(..kinds.len())]));
+        for (cut, most) in [600 / count, 600 / count, most].into_iter().enumerate() {
+            let mut changed = Vec::new();
+            for (key, kind) in kinds.iter().enumerate() {
+                let start = rng.usize(..2) * 100;
+                let rows = start..start + rng.usize(..most);
+                match kind {
+                    0..=3 => changed.push(((STEP, key), rows)),
+                    4 => changed.push(((SHARED, key), rows)),
+                    5 => changed.push(((SCORE, key), rows)),
+                    _ => {
+                        let read = 100 * (cut + 1) + key;
+                        changed.extend([((STEP, 100 + key), read..read + 1), ((SHARED, read), rows)]);
+                    }
+                }
+            }
+            world.cut(changed);
+        }
+        Overload { world, kinds, budget: Budget { rows, ..SMALL }, has_gap }
+    }
+
+    fn start(&self, tenant: &mut Tenant, key: usize, basis: Option<Basis>) {
+        let query = instance(&format!(
+            ".decl answer(s: symbol, n: number) .output answer {}",
+            keyed_rules(self.kinds[key], key)
+        ));
+        let view = |name: &str| VIEWS.iter().position(|view| view.0 == name).unwrap();
+        let views = Vec::from_iter(query.template.plan.inputs().map(|(_, input)| view(&input.name)));
+        match basis {
+            Some(basis) => tenant.restore(QueryId(key as u64), &query, &views, basis),
+            None => tenant.add(QueryId(key as u64), &query, &views),
+        }
+    }
+
+    /// As an evaluator has it that has got the queries one by one, and has made a cut since.
+    fn evaluator(&self, rng: &mut fastrand::Rng) -> Tenant {
+        let mut tenant = self.world.tenant(self.budget, 1, []);
+        tenant.group_from(rng.usize(2..6));
+        for key in 0..self.kinds.len() {
+            self.start(&mut tenant, key, None);
+            assert_eq!(ended(&mut tenant), [0; 0]);
+        }
+        assert_eq!(self.world.advance(&mut tenant, 1, 2), [0; 0]);
+        tenant
+    }
+
+    /// As a preview loads it.
+    fn preview(&self) -> Tenant {
+        let mut tenant = self.world.tenant(self.budget, 2, []);
+        tenant.group_from(usize::MAX);
+        (0..self.kinds.len()).for_each(|key| self.start(&mut tenant, key, Some(Basis::Passed)));
+        assert_eq!(ended(&mut tenant), [0; 0]);
+        tenant
+    }
+
+    /// The queries that the cut ends.
+    fn ends(&self, mut tenant: Tenant, fuel: u64) -> Vec<u64> {
+        let waiting = Vec::from_iter((0..self.kinds.len()).filter(|_| self.has_gap));
+        tenant.suspend(waiting.iter().map(|&key| QueryId(key as u64)));
+        assert_eq!(ended(&mut tenant), [0; 0]);
+        tenant.advance_public(3);
+        tenant.change(STEP, &difference(STEP, &self.world.states[2], &self.world.states[3]));
+        waiting.into_iter().for_each(|key| self.start(&mut tenant, key, Some(Basis::Merged)));
+        let outcomes = tenant.commit(fuel).or_else(|| tenant.commit(u64::MAX)).unwrap();
+        assert!(tenant.usage().bytes <= BYTES && tenant.usage().rows <= self.budget.rows);
+        outcomes.iter().filter(|(_, it)| matches!(it, Outcome::Failed(_))).map(|(id, _)| id.0).collect()
+    }
+}
+
+fn a_preview_ends_what_an_evaluator_does(kinds: &[u8], rows: u64, has_gap: bool) {
+    let (seeds, mut contested) = (std::env::var("SEEDS").map_or(300, |seeds| seeds.parse().unwrap()), 0);
+    let mut differences = Vec::new();
+    for seed in 0..seeds {
+        let rng = &mut fastrand::Rng::with_seed(seed);
+        let cut = Overload::new(rng, kinds, rows, has_gap);
+        let (listed, ended) = (cut.ends(cut.preview(), u64::MAX), cut.ends(cut.evaluator(rng), rng.u64(..30_000)));
+        contested += u64::from((1..cut.kinds.len()).contains(&listed.len()));
+        differences
+            .extend((listed != ended).then(|| format!("seed {seed}: {listed:?} and {ended:?} of {:?}", cut.kinds)));
+    }
+    assert!(differences.is_empty(), "{} differ: {differences:#?}", differences.len());
+    assert!(contested > seeds / 3, "{contested}");
+}
+
+#[test]
+fn a_preview_is_right_beyond_both_rows_and_memory() {
+    a_preview_ends_what_an_evaluator_does(&[0, 1, 2, 3], 4000, false);
+}
+
+#[test]
+fn a_preview_is_right_beyond_memory_with_long_answers() {
+    a_preview_ends_what_an_evaluator_does(&[0, 1, 2, 3], SMALL.rows, false);
+}
+
+#[test]
+fn a_preview_is_right_when_public_views_grow() {
+    a_preview_ends_what_an_evaluator_does(&[0, 4, 5], SMALL.rows, false);
+}
+
+#[test]
+fn a_preview_is_right_when_other_keys_of_public_views_are_read() {
+    a_preview_ends_what_an_evaluator_does(&[1, 6], SMALL.rows, false);
+}
+
+#[test]
+fn a_preview_is_right_after_a_gap() {
+    a_preview_ends_what_an_evaluator_does(&[0, 1, 2, 3], SMALL.rows, true);
+}
+
+#[test]
+fn a_preview_is_right_beyond_every_limit() {
+    a_preview_ends_what_an_evaluator_does(&[0, 1, 2, 3, 4, 5, 6], 4000, false);
+}
+
+#[test]
+fn a_preview_is_right_after_a_gap_beyond_every_limit() {
+    a_preview_ends_what_an_evaluator_does(&[0, 1, 2, 3, 4, 5, 6], 4000, true);
 }
