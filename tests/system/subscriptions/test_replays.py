@@ -89,6 +89,16 @@ def test_a_client_has_the_right_rows_after_a_long_absence_and_then_gets_each_dif
 
 
 @pytest.mark.bug(552)
+def test_a_reader_of_a_subscription_need_not_ask_for_a_replay(cluster):
+    applied = get_ahead(cluster)
+    outlast_retention(cluster)
+
+    assert rows_after([*applied, next(stream(cluster, f"{S}/events?after=acked"))]) == {"all": [1, 4]}
+    merged = next(stream(cluster, f"{S}/events?after=acked&replay=false"))
+    assert (merged["event"], merged["changes"]) == ("diff", {"all": {"delete": [], "insert": [[4]]}})
+
+
+@pytest.mark.bug(552)
 def test_the_command_watch_does_too(cluster):
     applied = get_ahead(cluster, "/v1/watch?queries=all&", "/v1/acks", queries=["all"])
     outlast_retention(cluster)
@@ -110,7 +120,7 @@ def test_a_replay_drops_a_query_that_has_come_and_gone(cluster):
     outlast_retention(cluster)
 
     last = cluster.write("s", insert={"e": [[2]]})
-    applied += until(stream(cluster, f"{S}/events?after=acked&replay=true"), has(last))
+    applied += until(stream(cluster, f"{S}/events?after=acked"), has(last))
     assert rows_after(applied) == {"all": [1, 2]}
 
 

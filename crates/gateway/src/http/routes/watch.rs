@@ -29,6 +29,7 @@ use crate::{
 
 /// What stands for the snapshot that a subscription has an order for.
 const ORDERED: &str = "resnapshot";
+const LAST_EVENT_ID: &str = "last-event-id";
 const DEFAULT_PROGRESS_MS: u64 = 1000;
 const MIN_PROGRESS_MS: u64 = 10;
 /// Without it, nginx keeps events back until some kilobytes have come.
@@ -111,8 +112,7 @@ pub(super) struct StreamParameters {
     /// `resnapshot` begins with the snapshot that is ordered.
     after: Option<String>,
     /// Whether the client may have applied events after `after`, as one that resumes from `acked` may. A merged diff would be wrong
-    /// for it, so a snapshot comes in its place.
-    #[param(default = false)]
+    /// for it, so a snapshot comes in its place. By default this is true only for a subscription that resumes from `acked`.
     replay: Option<bool>,
     /// If `after` is the id of a `progress` event: that of the last other event, or else the `after` with which the watch began.
     /// Should `after` have expired, the stream goes on from an acknowledged cursor that lies between the two.
@@ -135,7 +135,7 @@ pub(super) struct StreamParameters {
     progress_ms: Option<u64>,
     /// Whether a `waiting` event says when the queries wait for a failed program. A snapshot then waits for that without a limit.
     #[param(default = false)]
-    pub(super) notices: Option<bool>,
+    notices: Option<bool>,
 }
 
 /// Watch queries
@@ -193,6 +193,16 @@ impl Stream {
 }
 
 impl StreamParameters {
+    /// Sets a subscription's defaults. Its reader acts first and acknowledges later, so it is mostly ahead of `acked`. A browser
+    /// repeats that address beside a later id, and may then still be ahead.
+    pub(super) fn for_subscription(mut self, headers: &HeaderMap) -> Self {
+        let is_from_acked =
+            self.after.as_deref() == Some(ACKED) || headers.get(LAST_EVENT_ID).is_some_and(|id| id == ACKED);
+        self.replay.get_or_insert(is_from_acked);
+        self.notices.get_or_insert(true);
+        self
+    }
+
     pub(super) async fn check(
         self,
         app: &Arc<AppState>,
@@ -210,7 +220,7 @@ impl StreamParameters {
             .into());
         }
         let at_least = confirmed_at_least(app, &owner.account, self.at_least.as_deref()).await?;
-        let last_event = headers.get("last-event-id").filter(|id| !id.is_empty());
+        let last_event = headers.get(LAST_EVENT_ID).filter(|id| !id.is_empty());
         let last_event = last_event.map(|id| String::from_utf8_lossy(id.as_bytes()));
         let begin = match self.resumption(last_event.as_deref(), scope)? {
             Some(begin) => begin,
