@@ -26,6 +26,17 @@ would then drop the diffs that lead on from it. So the ids change from there.
 
 **What went wrong on the way.** The simulation's second seed found that the snapshot was recomputed at its cut even when the span had moved on to later queries, past a failed one.
 
-**What is left.** A program of its own that reads a bare `after=acked` must add the parameter. With `hold_above`, a snapshot that cannot be had at its diff's cut is `410`.
+**Readers that do not ask.** The manual of 0.7.0 had a subscription's reader act, acknowledge once a second, and resume with a bare `after=acked`. Its clients do that too. They stayed wrong.
+A reader that goes back to the acknowledged state sends the same requests, and counts on the merged diff.
+
+| the default for a subscription | |
+|---|---|
+| The snapshot in place of the diff | Built, in the commit "Let a snapshot replace a merged diff whenever a subscription resumes from acked". Ten of 53 tests failed, each a reader of 0.7.0 that waits for its diff. One that applies every event alike would lose all deletes |
+| `410` | Never wrong, but an acknowledged cursor would no longer outlast the retention |
+| A note in the registry of how far streams have come | A write whenever a stream opens or ends, and a reader that comes back at once races it |
+| **The diff, and then the snapshot** | Chosen. Nobody gets less than before. The acknowledgement between the two is made void by a mark on the diff's id. It costs one more event, which `replay=true` or `false` saves |
+
+**What is left.** A watch of queries promises exact diffs from the acknowledged cursor and no snapshot, so there a reader that is ahead has to say so. So has one that breaks off within a replay and goes on from an id of its own.
+ With `hold_above`, a snapshot that cannot be had at its diff's cut is `410`.
 
 **The tests.** `tests/system/subscriptions/test_replays.py`, `tests/system/sinks/test_a_receiver_without_a_cursor.py`, and `sim/src/subscriptions/replays.rs` with the planted bug `a-replay-gets-a-merged-diff`.

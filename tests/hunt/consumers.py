@@ -178,7 +178,7 @@ class Reader:
         last = self.seen and dice.choice(self.seen[-150:] if habit < 0.3 else self.seen[-1:])
         after = f"&after={last['cursor']}" if last else ""
         if self.acked and habit > 0.9:
-            last, after = self.acked, "&after=acked"
+            last, after = self.acked, "&after=acked&replay=false"
         target = f"{path}/events?progress_ms=300{after}"
         with suppress(*BROKEN_OFF), closing(cluster.send(f"{self.who}#{self.name}", "GET", target, timeout=7)) as reply:
             if reply.status == 200:
@@ -210,7 +210,8 @@ def compete(dice):
     """Takes the lease if it is free, acknowledges with it, and stalls beyond its end before one more attempt."""
     time.sleep(0.2)
     (who, name), sent, least = LEASED, time.time(), max(confirmed)
-    target = f"/v1/subscriptions/{name}/events?after=acked&lease={record.lease_seconds}s&renew=acks&progress_ms=300"
+    target = f"/v1/subscriptions/{name}/events?after=acked&replay=false"
+    target += f"&lease={record.lease_seconds}s&renew=acks&progress_ms=300"
 
     def acknowledge(event):
         sent, body = time.time(), {"cursor": event["cursor"], "lease": number}

@@ -145,7 +145,7 @@ class Reader:
         if habit > 0.95:
             last, after = None, ""
         elif self.acked and habit > 0.8:
-            last, after = self.acked, "&after=acked"
+            last, after = self.acked, "&after=acked&replay=false"
         target = f"{self.target}partial=ok&progress_ms=300{after}"
         with suppress(OSError, http.client.HTTPException):
             with closing(cluster.send("operator", "GET", target, timeout=7)) as reply:

@@ -29,6 +29,17 @@ const SINCE_SEPARATOR: char = '~';
 /// What stands for the acknowledged cursor.
 pub(crate) const ACKED: &str = "acked";
 
+/// What follows the cursor in the id of a merged diff that a snapshot has yet to make up for.
+const PROVISIONAL: &str = "provisional";
+
+pub(crate) fn provisional(cursor: &str) -> String {
+    format!("{cursor}{SINCE_SEPARATOR}{PROVISIONAL}")
+}
+
+pub(crate) fn is_provisional(id: &str) -> bool {
+    id.split(SINCE_SEPARATOR).nth(1) == Some(PROVISIONAL)
+}
+
 /// Which answers an id's stream had: a digest of its queries, or of its subscription. That those have not changed says nothing of others.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Scope(u32);

@@ -23,7 +23,7 @@ pub use http::{AuditFile, IdentityProvider, Options, Tls, Witness, openapi, serv
 pub use quota_counter::QuotaShare;
 pub use refusal::Refusal;
 pub use role::{
-    EventHeader, Examine, Gateway, QueryChange, Reading, RedirectPolicy, Reply, Request, RequestId, TenantBehind,
-    Watch, WatchStart,
+    EventHeader, Examine, Gateway, QueryChange, Reading, RedirectPolicy, Replay, Reply, Request, RequestId,
+    TenantBehind, Watch, WatchStart,
 };
 pub use token::{Issuer, Token};

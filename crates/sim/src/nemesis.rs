@@ -376,7 +376,7 @@ impl Nemesis<'_> {
                 stale_ok: false,
                 notices: false,
                 partial_ok: false,
-                replay: false,
+                replay: cutwater_gateway::Replay::No,
                 progress: POLL_INTERVAL,
                 window: usize::from(u16::MAX),
             };

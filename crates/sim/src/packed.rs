@@ -277,7 +277,7 @@ impl Readers<'_> {
             begin: after.unwrap_or(WatchStart::Snapshot { at_least: Vec::new() }),
             stale_ok: false,
             partial_ok: self.partial_ok,
-            replay: false,
+            replay: cutwater_gateway::Replay::No,
             notices: true,
             progress: Duration::from_millis([10, 1000][rng.usize(..2)]),
             window: any_window(rng),

@@ -261,7 +261,7 @@ impl<'a> Reader<'a> {
             begin: begin.or(after).unwrap_or(WatchStart::Snapshot { at_least: Vec::new() }),
             stale_ok: false,
             partial_ok,
-            replay: false,
+            replay: cutwater_gateway::Replay::No,
             notices: true,
             progress: Duration::from_millis([10, 1000][self.rng.usize(..2)]),
             window: any_window(&mut self.rng),

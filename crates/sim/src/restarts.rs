@@ -226,7 +226,7 @@ pub(crate) fn watch(tenant: &str, begin: WatchStart) -> Request {
         stale_ok: false,
         notices: false,
         partial_ok: false,
-        replay: false,
+        replay: cutwater_gateway::Replay::No,
     })
 }
 

@@ -397,7 +397,7 @@ impl<'a> Subscriber<'a> {
             begin,
             stale_ok: self.rng.u8(..4) == 0,
             partial_ok: false,
-            replay: false,
+            replay: cutwater_gateway::Replay::No,
             notices: true,
             progress,
             window: any_window(&mut self.rng),

@@ -299,7 +299,7 @@ fn watch(queries: &[&str], begin: WatchStart) -> Request {
         stale_ok: true,
         notices: false,
         partial_ok: false,
-        replay: false,
+        replay: cutwater_gateway::Replay::No,
         progress: Duration::MAX,
         window: 1 << 20,
     })

@@ -2,6 +2,7 @@
 
 import json
 from contextlib import closing
+from itertools import islice
 
 import pytest
 from harness import Cluster, events, eventually, wait_for
@@ -93,9 +94,16 @@ def test_a_reader_of_a_subscription_need_not_ask_for_a_replay(cluster):
     applied = get_ahead(cluster)
     outlast_retention(cluster)
 
-    assert rows_after([*applied, next(stream(cluster, f"{S}/events?after=acked"))]) == {"all": [1, 4]}
-    merged = next(stream(cluster, f"{S}/events?after=acked&replay=false"))
+    merged = next(stream(cluster, f"{S}/events?after=acked"))
     assert (merged["event"], merged["changes"]) == ("diff", {"all": {"delete": [], "insert": [[4]]}})
+
+    cluster.ok(T, "POST", f"{S}/acks", {"cursor": merged["cursor"]})
+    for after in "acked", merged["cursor"]:
+        again = list(islice(stream(cluster, f"{S}/events?after={after}"), 2))
+        assert rows_after([*applied, merged, *again]) == {"all": [1, 4]}
+
+    exact = stream(cluster, f"{S}/events?after=acked&replay=false")
+    assert [event["event"] for event in islice(exact, 2)] == ["diff", "progress"]
 
 
 @pytest.mark.bug(552)
@@ -120,7 +128,7 @@ def test_a_replay_drops_a_query_that_has_come_and_gone(cluster):
     outlast_retention(cluster)
 
     last = cluster.write("s", insert={"e": [[2]]})
-    applied += until(stream(cluster, f"{S}/events?after=acked"), has(last))
+    applied += until(stream(cluster, f"{S}/events?after=acked&replay=true"), has(last))
     assert rows_after(applied) == {"all": [1, 2]}
 
 

@@ -58,7 +58,7 @@ pub(crate) use self::{
 pub use self::{
     cuts::{EventHeader, TenantBehind},
     examinations::Examine,
-    request::{QueryChange, Reading, Reply, Request, RequestId, Watch, WatchStart},
+    request::{QueryChange, Reading, Replay, Reply, Request, RequestId, Watch, WatchStart},
     shedding::RedirectPolicy,
 };
 use crate::{Refusal, Token};

@@ -209,6 +209,17 @@ impl Request {
     }
 }
 
+/// Whether a client may have applied events after its cursor. A merged diff that could cover those does not lead it to the right rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Replay {
+    /// It is exactly at its cursor.
+    No,
+    /// It says that it may have, and gets a snapshot in place of such a diff.
+    Asked,
+    /// It does not say, and may count on such a diff. A snapshot follows that.
+    Presumed,
+}
+
 /// What to watch, and from where.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Watch {
@@ -222,8 +233,8 @@ pub struct Watch {
     pub stale_ok: bool,
     /// Whether it goes on while single tenants wait. Only the operator's can.
     pub partial_ok: bool,
-    /// Whether its client may have applied events after its cursor. It then gets no merged diff that could cover those.
-    pub replay: bool,
+    /// Whether its client may have applied events after its cursor.
+    pub replay: Replay,
     /// Whether its client is told when it waits for a gap to end.
     pub notices: bool,
     /// After this long without an event, an advance of the cut is an event too.

@@ -253,7 +253,7 @@ pub fn watch(tenant: &str, begin: WatchStart) -> Request {
         stale_ok: false,
         notices: false,
         partial_ok: false,
-        replay: false,
+        replay: cutwater_gateway::Replay::No,
         progress: Duration::MAX,
         window: WINDOW,
     })

@@ -292,7 +292,7 @@ impl Run {
             stale_ok: false,
             notices: false,
             partial_ok: false,
-            replay: false,
+            replay: cutwater_gateway::Replay::No,
             progress: Duration::MAX,
             window: 1 << 20,
         };

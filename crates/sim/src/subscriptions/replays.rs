@@ -2,6 +2,7 @@
 //!
 //! Whenever it comes further than it has ever been, it must have just the answers of that cut.
 
+use cutwater_gateway::Replay;
 use cutwater_protocol::watch::PieceKind;
 
 use super::*;
@@ -45,7 +46,8 @@ impl Story<'_> {
             let begin = if is_acknowledged { WatchStart::Acked } else { WatchStart::Snapshot { at_least: Vec::new() } };
             let Request::Watch(plain) = watch("t", begin) else { unreachable!() };
             let progress = Duration::from_millis(rng.u64(10..300));
-            let watch = Watch { queries: Vec::new(), notices: true, replay: true, progress, ..plain };
+            let replay = if rng.bool() { Replay::Asked } else { Replay::Presumed };
+            let watch = Watch { queries: Vec::new(), notices: true, replay, progress, ..plain };
             let reading = Reading { name: name().1, lease: None, renews: None, watched: None };
             let exchange = Exchange::open(self.cluster, &mut rng, Request::ReadSubscription(watch, reading.into()));
             let (mut change, mut pieces) = (None, Vec::new());
@@ -62,12 +64,16 @@ impl Story<'_> {
                         let Piece { last: true, kind, .. } = *pieces.push_mut(piece) else { continue };
                         *snapshots += u64::from(is_acknowledged && kind == PieceKind::Snapshot);
                         let change = change.as_mut().expect("queries come first");
-                        if answers.reapply(&at, change, std::mem::take(&mut pieces)) {
+                        // Such a diff may leave the rows wrong until its snapshot, and to acknowledge it changes nothing.
+                        let is_provisional = at.cursor.ends_with("provisional");
+                        if answers.reapply(&at, change, std::mem::take(&mut pieces), is_provisional) {
                             self.seen
                                 .borrow_mut()
                                 .insert((at.vector.registry(), answers.rows.keys().cloned().collect()));
                         }
-                        if last.is_some_and(|last| at.cut >= last) {
+                        if is_provisional {
+                            continue;
+                        } else if last.is_some_and(|last| at.cut >= last) {
                             return;
                         }
                         is_acknowledged |= rng.u8(..16) == 0 && self.acknowledge(&mut rng, &at).await;
@@ -84,7 +90,13 @@ impl Story<'_> {
 
 impl Answers {
     /// Applies an event that it may have had before. Returns whether it has had none of a later cut since its last snapshot.
-    fn reapply(&mut self, at: &Arc<EventHeader>, change: &mut QueryChange, pieces: Vec<Piece>) -> bool {
+    fn reapply(
+        &mut self,
+        at: &Arc<EventHeader>,
+        change: &mut QueryChange,
+        pieces: Vec<Piece>,
+        is_provisional: bool,
+    ) -> bool {
         if pieces[0].kind == PieceKind::Snapshot {
             *self = Answers::default();
         }
@@ -96,7 +108,7 @@ impl Answers {
                 _ = if sign == Sign::Insert { answer.insert(row) } else { answer.remove(&row) };
             }
         }
-        if self.at.as_ref().is_some_and(|furthest| at.cut < furthest.cut) {
+        if is_provisional || self.at.as_ref().is_some_and(|furthest| at.cut < furthest.cut) {
             return false;
         }
         self.at = Some(at.clone());

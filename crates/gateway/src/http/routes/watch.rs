@@ -15,8 +15,8 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::revisions::confirm_refusal;
 use crate::{
-    Reading, Refusal, Watch, WatchStart,
-    cursor::{ACKED, Scope},
+    Reading, Refusal, Replay, Watch, WatchStart,
+    cursor::{ACKED, Scope, is_provisional},
     http::{
         AppState,
         encode::{AnswerBody, EventBody},
@@ -29,7 +29,6 @@ use crate::{
 
 /// What stands for the snapshot that a subscription has an order for.
 const ORDERED: &str = "resnapshot";
-const LAST_EVENT_ID: &str = "last-event-id";
 const DEFAULT_PROGRESS_MS: u64 = 1000;
 const MIN_PROGRESS_MS: u64 = 10;
 /// Without it, nginx keeps events back until some kilobytes have come.
@@ -86,7 +85,7 @@ pub(super) async fn read_answer(
         begin,
         stale_ok,
         partial_ok: parameters.partial.is_some(),
-        replay: false,
+        replay: Replay::No,
         notices: false,
         progress: Duration::MAX,
         window: window.bytes,
@@ -112,7 +111,7 @@ pub(super) struct StreamParameters {
     /// `resnapshot` begins with the snapshot that is ordered.
     after: Option<String>,
     /// Whether the client may have applied events after `after`, as one that resumes from `acked` may. A merged diff would be wrong
-    /// for it, so a snapshot comes in its place. By default this is true only for a subscription that resumes from `acked`.
+    /// for it, so a snapshot comes in its place. Without it, a subscription that resumes from `acked` gets both.
     replay: Option<bool>,
     /// If `after` is the id of a `progress` event: that of the last other event, or else the `after` with which the watch began.
     /// Should `after` have expired, the stream goes on from an acknowledged cursor that lies between the two.
@@ -135,7 +134,7 @@ pub(super) struct StreamParameters {
     progress_ms: Option<u64>,
     /// Whether a `waiting` event says when the queries wait for a failed program. A snapshot then waits for that without a limit.
     #[param(default = false)]
-    notices: Option<bool>,
+    pub(super) notices: Option<bool>,
 }
 
 /// Watch queries
@@ -193,16 +192,6 @@ impl Stream {
 }
 
 impl StreamParameters {
-    /// Sets a subscription's defaults. Its reader acts first and acknowledges later, so it is mostly ahead of `acked`. A browser
-    /// repeats that address beside a later id, and may then still be ahead.
-    pub(super) fn for_subscription(mut self, headers: &HeaderMap) -> Self {
-        let is_from_acked =
-            self.after.as_deref() == Some(ACKED) || headers.get(LAST_EVENT_ID).is_some_and(|id| id == ACKED);
-        self.replay.get_or_insert(is_from_acked);
-        self.notices.get_or_insert(true);
-        self
-    }
-
     pub(super) async fn check(
         self,
         app: &Arc<AppState>,
@@ -220,7 +209,7 @@ impl StreamParameters {
             .into());
         }
         let at_least = confirmed_at_least(app, &owner.account, self.at_least.as_deref()).await?;
-        let last_event = headers.get(LAST_EVENT_ID).filter(|id| !id.is_empty());
+        let last_event = headers.get("last-event-id").filter(|id| !id.is_empty());
         let last_event = last_event.map(|id| String::from_utf8_lossy(id.as_bytes()));
         let begin = match self.resumption(last_event.as_deref(), scope)? {
             Some(begin) => begin,
@@ -231,17 +220,15 @@ impl StreamParameters {
         };
         let (stale_ok, notices) = (self.stale.is_some(), self.notices.unwrap_or_default());
         let (tenant, progress) = (owner.tenant.clone(), Duration::from_millis(progress_ms));
-        let watch = Watch {
-            tenant,
-            queries,
-            begin,
-            stale_ok,
-            partial_ok: self.partial.is_some(),
-            replay: self.replay.unwrap_or_default(),
-            notices,
-            progress,
-            window: 0,
+        // A subscription's reader acts first, and acknowledges later. A browser that repeats its address may still be ahead, too.
+        let is_from_acked = begin == WatchStart::Acked || self.after.as_deref() == Some(ACKED);
+        let replay = match self.replay {
+            Some(true) => Replay::Asked,
+            None if is_from_acked && queries.is_empty() => Replay::Presumed,
+            _ => Replay::No,
         };
+        let partial_ok = self.partial.is_some();
+        let watch = Watch { tenant, queries, begin, stale_ok, partial_ok, replay, notices, progress, window: 0 };
         let carries_since = self.unchanged_since.is_some() && self.after.is_none();
         Ok(Stream { watch, coding: gzip::Coding::accepted_by(&headers), carries_since, scope })
     }
@@ -254,6 +241,7 @@ impl StreamParameters {
         let since = scope.since_in(id).or(given);
         Ok(Some(match (id, since) {
             (ACKED, _) => WatchStart::Acked,
+            _ if is_provisional(id) => WatchStart::Acked,
             (ORDERED, _) => WatchStart::Ordered,
             (_, None) => WatchStart::After(id.parse()?),
             (_, Some(ACKED)) => WatchStart::AfterProgress { cursor: id.parse()?, unchanged_since: None },

@@ -106,7 +106,7 @@ impl WatchState {
             begin: WatchStart::After(ack.cursor),
             stale_ok: true,
             partial_ok: false,
-            replay: false,
+            replay: crate::Replay::No,
             notices: false,
             progress: Duration::MAX,
             window: 0,

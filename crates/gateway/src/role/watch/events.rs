@@ -135,11 +135,11 @@ impl WatchState {
             }
             event_header = event_header.and_then(|common| behind.header(common, cuts));
         }
-        let Some((event_header, revision)) = event_header.zip(revision) else {
+        let Some((mut event_header, revision)) = event_header.zip(revision) else {
             return Ok(self.fail_over(context, FailoverReason::Lost)?);
         };
         self.open(context.shared);
-        let change = self.announce(&piece);
+        let (change, snapshot) = (self.announce(&piece), self.qualify(&mut event_header, &piece));
         if piece.revision != self.revision || change.is_some() {
             context.shared.replies.extend(change.map(|change| (self.request_id, Reply::Queries(change))));
             let sources = self.follow(&revision);
@@ -168,6 +168,9 @@ impl WatchState {
             context.shared.cuts.holds.hold(piece.cut);
         }
         context.shared.replies.push((self.request_id, Reply::Piece(event_header, piece)));
+        if let Some(cut) = snapshot {
+            self.make_up_for(context, cut);
+        }
         if answered { Err(WatchEnd::Answered) } else { Ok(()) }
     }
 }

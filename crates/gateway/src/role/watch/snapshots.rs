@@ -3,9 +3,13 @@
 //! **In a replay.** A merged diff is right only from the cut before it. The client of a replay may have applied later events, and a
 //! row that has come and gone since that cut is in no merged diff. It can have had none beyond the stream's tip. So a merged diff
 //! that begins before the tip gives way to a snapshot at its cut. That is after `hold_above` has let the diff go.
+//! A client that has not asked for a replay gets both. The diff's id is then *provisional*: it can neither be acknowledged nor be
+//! resumed from, as the client would lose the snapshot.
 //!
 //! **On an order.** A subscription's order takes effect at the first cut that includes it, as a change of its queries does. A reader
 //! that is before that cut skips to a snapshot there. So it passes no diff that came after the order, however often it begins again.
+
+use std::sync::Arc;
 
 use cutwater_api::ErrorCode;
 use cutwater_protocol::{
@@ -16,7 +20,8 @@ use cutwater_topology::Publisher;
 
 use super::{Context, LogPosition, Stage, WatchState, behind::BehindState, ending::gone};
 use crate::{
-    Refusal,
+    EventHeader, Refusal, Replay,
+    cursor::provisional,
     role::{WatchStart, cuts::Cuts},
 };
 
@@ -30,17 +35,36 @@ pub(super) struct Snapshots {
 }
 
 impl WatchState {
+    /// Whether a piece is of a merged diff that could cover events which the client has had.
+    fn is_doubtful(&self, piece: &Piece) -> bool {
+        self.request.replay != Replay::No
+            && piece.kind == PieceKind::Merged
+            && matches!(self.start, Start::After(cut) if cut < self.tip)
+    }
+
+    /// Gives such a piece its provisional id. Returns the cut of the snapshot that is due after the piece, if one is.
+    pub(super) fn qualify(&self, header: &mut Arc<EventHeader>, piece: &Piece) -> Option<Cut> {
+        let id = self.is_doubtful(piece).then(|| provisional(&header.cursor))?;
+        Arc::make_mut(header).cursor = id;
+        piece.last.then_some(piece.cut)
+    }
+
+    /// Turns to the snapshot that makes up for the merged diff at a cut.
+    pub(super) fn make_up_for(&mut self, context: &mut Context, cut: Cut) {
+        self.unsubscribe(context.io, context.evaluators);
+        self.begin_snapshot(cut);
+        self.snapshots.replaces = Some(cut);
+    }
+
     /// Looks at the next piece of a replay. Returns whether the watch has turned to a snapshot in its place.
     pub(super) fn replace_merged(&mut self, context: &mut Context, piece: &Piece) -> Result<bool, Refusal> {
-        match (piece.kind, self.start) {
-            (PieceKind::Merged, Start::After(cut)) if self.request.replay && cut < self.tip => {
-                self.unsubscribe(context.io, context.evaluators);
-                self.begin_snapshot(piece.cut);
-                self.snapshots.replaces = Some(piece.cut);
+        match piece.kind {
+            PieceKind::Merged if self.request.replay == Replay::Asked && self.is_doubtful(piece) => {
+                self.make_up_for(context, piece.cut);
                 return Ok(true);
             }
-            (PieceKind::Snapshot, _) => {
-                self.request.replay = false;
+            PieceKind::Snapshot => {
+                self.request.replay = Replay::No;
                 if self.snapshots.replaces.take().is_some_and(|cut| cut < piece.cut) && self.holds_diffs() {
                     return Err(gone(
                         "a merged diff cannot be replayed, and a later snapshot would get round `hold_above`",

@@ -267,12 +267,12 @@ pub(super) async fn read_events(
     State(app): State<Arc<AppState>>,
     owner: Owner,
     PathParameter(name): PathParameter,
-    QueryString(parameters): QueryString<StreamParameters>,
+    QueryString(mut parameters): QueryString<StreamParameters>,
     QueryString(leasing): QueryString<LeaseParameters>,
     headers: HeaderMap,
 ) -> Result<Response, HttpError> {
     let (key, lasts) = (key(&owner, &name)?, leasing.duration()?);
-    let parameters = parameters.for_subscription(&headers);
+    parameters.notices.get_or_insert(true);
     let stream = parameters.check(&app, &owner, Scope::of_subscription(&key.1), Vec::new(), headers).await?;
     // A standby asks several times a second, which must cost neither an entry nor all the queries.
     let summary = summary(&app, key.clone()).await?;
