@@ -34,7 +34,7 @@ A reader that goes back to the acknowledged state sends the same requests, and c
 | The snapshot in place of the diff | Built, in the commit "Let a snapshot replace a merged diff whenever a subscription resumes from acked". Ten of 53 tests failed, each a reader of 0.7.0 that waits for its diff. One that applies every event alike would lose all deletes |
 | `410` | Never wrong, but an acknowledged cursor would no longer outlast the retention |
 | A note in the registry of how far streams have come | A write whenever a stream opens or ends, and a reader that comes back at once races it |
-| **The diff, and then the snapshot** | Chosen. Nobody gets less than before. The acknowledgement between the two is made void by a mark on the diff's id. It costs one more event, which `replay=true` or `false` saves |
+| **The diff, and then the snapshot** | Chosen. Nobody gets less than before. The acknowledgement between the two is made void by a mark on the diff's id. Resuming from that id first meant `acked`, which another reader may have moved; it now gives the snapshot. It costs one more event, which `replay=true` or `false` saves |
 
 **What is left.** A watch of queries promises exact diffs from the acknowledged cursor and no snapshot, so there a reader that is ahead has to say so. So has one that breaks off within a replay and goes on from an id of its own.
  With `hold_above`, a snapshot that cannot be had at its diff's cut is `410`.

@@ -109,7 +109,7 @@ def test_a_released_diff_is_sent_after_the_whole_history_has_been_replaced():
 
         cluster.ok("operator", "POST", f"{S}/acks", {"cursor": leave_a_tenant_behind(cluster, hold_above=500)})
         earlier = overflow_history(0)
-        reader = stream(cluster, f"{EVENTS}&after=acked")
+        reader = stream(cluster, f"{EVENTS}&replay=false&after=acked")
         _, notice = first(reader, "changes")
         later = overflow_history(20_000)
         assert release(notice) == earlier

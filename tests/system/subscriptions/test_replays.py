@@ -98,8 +98,8 @@ def test_a_reader_of_a_subscription_need_not_ask_for_a_replay(cluster):
     assert (merged["event"], merged["changes"]) == ("diff", {"all": {"delete": [], "insert": [[4]]}})
 
     cluster.ok(T, "POST", f"{S}/acks", {"cursor": merged["cursor"]})
-    for after in "acked", merged["cursor"]:
-        again = list(islice(stream(cluster, f"{S}/events?after={after}"), 2))
+    for after, count in ("acked", 2), (merged["cursor"], 1):
+        again = list(islice(stream(cluster, f"{S}/events?after={after}"), count))
         assert rows_after([*applied, merged, *again]) == {"all": [1, 4]}
 
     exact = stream(cluster, f"{S}/events?after=acked&replay=false")

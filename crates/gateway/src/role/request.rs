@@ -218,6 +218,8 @@ pub enum Replay {
     Asked,
     /// It does not say, and may count on such a diff. A snapshot follows that.
     Presumed,
+    /// Its cursor is that of such a diff, and the snapshot has yet to come.
+    Unfinished,
 }
 
 /// What to watch, and from where.

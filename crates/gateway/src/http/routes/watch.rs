@@ -223,6 +223,7 @@ impl StreamParameters {
         // A subscription's reader acts first, and acknowledges later. A browser that repeats its address may still be ahead, too.
         let is_from_acked = begin == WatchStart::Acked || self.after.as_deref() == Some(ACKED);
         let replay = match self.replay {
+            _ if last_event.as_deref().or(self.after.as_deref()).is_some_and(is_provisional) => Replay::Unfinished,
             Some(true) => Replay::Asked,
             None if is_from_acked && queries.is_empty() => Replay::Presumed,
             _ => Replay::No,
@@ -241,7 +242,7 @@ impl StreamParameters {
         let since = scope.since_in(id).or(given);
         Ok(Some(match (id, since) {
             (ACKED, _) => WatchStart::Acked,
-            _ if is_provisional(id) => WatchStart::Acked,
+            _ if is_provisional(id) => WatchStart::After(id.parse()?),
             (ORDERED, _) => WatchStart::Ordered,
             (_, None) => WatchStart::After(id.parse()?),
             (_, Some(ACKED)) => WatchStart::AfterProgress { cursor: id.parse()?, unchanged_since: None },

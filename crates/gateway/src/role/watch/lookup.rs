@@ -83,6 +83,7 @@ impl WatchState {
             return Ok(());
         }
         self.settle_start(cuts, tip, acked)?;
+        self.finish_replay(cuts);
         self.reader.iter_mut().for_each(|reader| reader.needs_locating = true);
         let start = acked.filter(|acked| acked.epoch == tip.epoch && self.start == Start::After(acked.cut));
         if start.is_some_and(|start| start.cut < cuts.follower.floor()) {

@@ -3,8 +3,8 @@
 //! **In a replay.** A merged diff is right only from the cut before it. The client of a replay may have applied later events, and a
 //! row that has come and gone since that cut is in no merged diff. It can have had none beyond the stream's tip. So a merged diff
 //! that begins before the tip gives way to a snapshot at its cut. That is after `hold_above` has let the diff go.
-//! A client that has not asked for a replay gets both. The diff's id is then *provisional*: it can neither be acknowledged nor be
-//! resumed from, as the client would lose the snapshot.
+//! A client that has not asked for a replay gets both. The diff's id is then *provisional*: to acknowledge it changes nothing, and
+//! a stream that resumes from it begins with the snapshot.
 //!
 //! **On an order.** A subscription's order takes effect at the first cut that includes it, as a change of its queries does. A reader
 //! that is before that cut skips to a snapshot there. So it passes no diff that came after the order, however often it begins again.
@@ -54,6 +54,14 @@ impl WatchState {
         self.unsubscribe(context.io, context.evaluators);
         self.begin_snapshot(cut);
         self.snapshots.replaces = Some(cut);
+    }
+
+    /// Begins with that snapshot, if the client has broken off before it.
+    pub(super) fn finish_replay(&mut self, cuts: &Cuts) {
+        if let (Replay::Unfinished, Start::After(cut)) = (self.request.replay, self.start) {
+            self.begin_snapshot(if cut < cuts.follower.floor() { self.tip } else { cut });
+            self.snapshots.replaces = Some(cut);
+        }
     }
 
     /// Looks at the next piece of a replay. Returns whether the watch has turned to a snapshot in its place.
