@@ -9,10 +9,10 @@ def brief(report: dict[str, Any]) -> str:
     def spread(values: dict[str, float]) -> str:
         return "/".join(f"{values.get(key, 0):g}" for key in ("p50", "p99", "max"))
 
-    used, driver = report["resources"], report["driver"]
+    used, driver, verdict = report["resources"], report["driver"], "ok" if report["ok"] else "BROKEN"
     roles = " ".join(f"{role[0]}{use['cores']:.1f}" for role, use in used.items() if role != "all" and use["cores"])
     return (
         f"{used['all']['cores']:.2f} cores ({roles}); diffs {spread(report['latency_ms']['calm'])} ms; "
         f"acks {spread(report['ack_ms']['all'])}; {report['rates']['cuts']:.0f} cuts/s; "
-        f"clients {driver['cores']:.1f} cores, stalls {spread(driver['stall_ms'])}; {'ok' if report['ok'] else 'BROKEN'}"
+        f"clients {driver['cores']:.1f} cores, stalls {spread(driver['stall_ms'])}; {verdict}"
     )
