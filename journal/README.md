@@ -740,6 +740,7 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 567: a closed pipe aborted a command](bug-567-a-closed-pipe-aborted-a-command.md)
 - [Bug 568: a partial replay skipped diffs once a query had failed](bug-568-a-partial-replay-skipped-diffs.md)
 - [Bug 569: a failed trial that nothing judged](bug-569-a-failed-trial-that-nothing-judged.md)
+- [Bug 580: a wait was archived too late](bug-580-a-wait-was-archived-too-late.md)
 - [Bug 615: a deletion changed an earlier verdict](bug-615-a-deletion-changed-an-earlier-verdict.md)
 - [Bug 640: a revision that was staged before a repair](bug-640-a-revision-staged-before-a-repair.md)
 - [Bug 641: messages in a backup](bug-641-messages-in-a-backup.md)

@@ -33,7 +33,7 @@ A base on disk was not built or timed. It would write each answer when its query
 - **One archiver** (`query/src/archiver.rs`). A pin is an ack or a wait. It is due when a seal passes it, or when the quota is about to take its diffs. Its answer is read from its tenant or recomputed.
 - **One number for the floor.** Each evaluator reports an `upper`. The registry no longer says whether a seal has settled, and an evaluator that stops waiting for a slow tenant asks nobody.
 - **Waits are archived at the seal,** and no longer as the gap begins. A failure thus costs the registry nothing for a retention. That removed the lifetimes of gap answers, the rule for two copies that drop each other's
-  (bug 244), and most of the rule for lack of room (bug 252). The price: if both copies lose their disks in that retention, and the tenant then takes over `tenant_lag` to rebuild, it skips the gap like any other cuts. That is open as bug 580.
+  (bug 244), and most of the rule for lack of room (bug 252). The price: if both copies lose their disks in that retention, and the tenant then takes over `tenant_lag` to rebuild, it skips the gap like any other cuts. That was [bug 580](bug-580-a-wait-was-archived-too-late.md), and a wait is now also archived while its gap is open.
 - **No seals of single queries.** A quota waits for the pins that it finds, and a later one is recomputed.
 - **One read** (`subscribe/watch/change.rs`). Every event but a plain diff is a combination of diffs and answers, which was the partial watch's own code. Either end may be in the history, archived or recomputed.
   So a released diff, the first event of a span and a failed query's last answer need no code of their own. The requests `Sum` and `Change` are gone.

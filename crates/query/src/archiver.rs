@@ -1,7 +1,7 @@
 //! Archives the answers at [pins](crate::tenant::Pins) in the registry, and tells up to which cut the floor may rise for them.
 //!
-//! A pin is due once the cut log has sealed a later cut, or once a quota is about to take its diffs. Its answer is then read from its
-//! tenant, or [recomputed](crate::recompute) if no diffs lead back there. Both copies do so, and remember nothing across a restart.
+//! A pin is due once the cut log has sealed a later cut, or once a quota is about to take its diffs. A wait is also due while its gap is open.
+//! A pin's answer is then read from its tenant, or [recomputed](crate::recompute) if no diffs lead back there. Both copies do so, and remember nothing across a restart.
 //!
 //! The floor waits for the *upper*: the first pin that is not archived, or else the seal. No tenant may stop the floor of all for longer
 //! than `Limits::tenant_lag`, so a pin that has waited that long for its own tenant is archived late. Half way there, the tenant's

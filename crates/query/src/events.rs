@@ -63,8 +63,8 @@ pub(crate) enum TenantEvent {
     Failed { tenant: Arc<str>, query: QueryId, reason: String, last_answered: Option<Cut> },
     /// These pins are to be archived now.
     PinsDue(Vec<Pin>),
-    /// Nobody waits any more at this last cut before a gap.
-    WaitOver(TenantId, Cut),
+    /// Nobody waits any more at this last cut before a gap. If the floor has yet to come there, its answers are needed again at the seal.
+    WaitOver { tenant: TenantId, cut: Cut, unless_sealed: bool },
     /// A watch waits for this saved answer.
     FetchAnswer(SavedAnswer),
     /// A query that starts at this cut reads this view.

@@ -185,7 +185,9 @@ impl QueryEvaluator {
                     registry_client.fail(&tenant, query, reason, last_answered);
                 }
                 TenantEvent::PinsDue(pins) => archiver.add(io.now(), pins),
-                TenantEvent::WaitOver(tenant, cut) => registry_client.drop_wait(tenant, cut),
+                TenantEvent::WaitOver { tenant, cut, unless_sealed } => {
+                    registry_client.drop_wait(tenant, cut, unless_sealed)
+                }
                 TenantEvent::FetchAnswer(answer) => registry_client.fetch(answer),
                 TenantEvent::OpenView(view, cut) => {
                     inputs.open(io, view, cut, tenants.applied())?.into_iter().for_each(|event| tenants.apply(event));

@@ -40,7 +40,7 @@ pub(crate) struct RegistryClient {
     /// The saves that are over.
     saved: Vec<(Pin, Result<(), Refusal>)>,
     /// The waits whose answers are being dropped.
-    dropping: BTreeSet<(TenantId, Cut)>,
+    dropping: BTreeSet<(TenantId, Cut, bool)>,
     /// The answers that are being fetched, or wait for that.
     fetches: BTreeMap<TenantId, Fetches>,
     /// An answer is saved in about so many pieces, or in more if they would be larger than a page.
@@ -84,7 +84,8 @@ enum PendingRequest {
     /// As `Save` and `Fetch`, for a tenant's kept rows.
     SaveRows(SavedAnswer, Bytes, u64),
     FetchRows(SavedAnswer, Download),
-    DropWait(TenantId, Cut),
+    /// With whether they are to stay if that cut has been sealed.
+    DropWait(TenantId, Cut, bool),
 }
 
 impl RegistryClient {
@@ -132,9 +133,9 @@ impl RegistryClient {
     }
 
     /// Has the registry drop a tenant's answers at a wait that is over.
-    pub(crate) fn drop_wait(&mut self, tenant: TenantId, cut: Cut) {
-        if self.dropping.insert((tenant, cut)) {
-            self.schedule(Instant::START, PendingRequest::DropWait(tenant, cut));
+    pub(crate) fn drop_wait(&mut self, tenant: TenantId, cut: Cut, unless_sealed: bool) {
+        if self.dropping.insert((tenant, cut, unless_sealed)) {
+            self.schedule(Instant::START, PendingRequest::DropWait(tenant, cut, unless_sealed));
         }
     }
 
@@ -207,7 +208,9 @@ impl RegistryClient {
                 Command::SaveRows(piece(id(rows)?, rows.cut, bytes, offset))
             }
             PendingRequest::FetchRows(rows, ref download) => return Some(download.request(id(rows)?)),
-            PendingRequest::DropWait(tenant, cut) => Command::DropWait { tenant: name(tenant)?, cut },
+            PendingRequest::DropWait(tenant, cut, unless_sealed) => {
+                Command::DropWait { tenant: name(tenant)?, cut, unless_sealed }
+            }
         }))
     }
 
@@ -281,7 +284,9 @@ impl RegistryClient {
             PendingRequest::Tip | PendingRequest::SaveRows(..) | PendingRequest::FetchRows(..) => {}
             PendingRequest::Fail(_) => self.logged += 1,
             &PendingRequest::Save(pin, ..) => self.saved.push((pin, Ok(()))),
-            &PendingRequest::DropWait(tenant, cut) => _ = self.dropping.remove(&(tenant, cut)),
+            &PendingRequest::DropWait(tenant, cut, unless_sealed) => {
+                _ = self.dropping.remove(&(tenant, cut, unless_sealed))
+            }
             PendingRequest::Fetch(answer, _) => {
                 let fetches = self.fetches.get_mut(&answer.tenant).expect("a fetch that is running");
                 fetches.running.remove(answer);

@@ -141,7 +141,10 @@ impl Registry {
             Command::Seal { epoch, cut } => self.seal((epoch, cut), false, effects),
             Command::SealAndExpire { epoch, cut } => self.seal((epoch, cut), true, effects),
             Command::SaveWait(piece, note) => self.save_wait(piece, note, effects),
-            Command::DropWait { tenant, cut } => {
+            Command::DropWait { cut, unless_sealed: true, .. } if self.seal.is_some_and(|(_, seal)| cut < seal) => {
+                Reply::Done
+            }
+            Command::DropWait { tenant, cut, .. } => {
                 let is_spared = self.subscriptions.latest_waits(&tenant).contains(&cut);
                 self.drop_wait(&tenant, cut, is_spared, effects)
             }

@@ -103,7 +103,7 @@ impl Cluster {
         placement: &Placement,
         retention: Duration,
     ) -> Cluster {
-        network.limits = limits();
+        network.limits = limits(network.limits);
         if spec.has_tenant_gaps {
             network.limits.tenant_turn_work = crate::tenant_gaps::TURN_WORK;
         }
@@ -333,12 +333,12 @@ impl Cluster {
 }
 
 /// A few rows make a large step. In a cramped run, backlogs and diffs go to the disk too, and tenants wait for threads.
-fn limits() -> Limits {
+fn limits(own: Limits) -> Limits {
     let usual = Limits {
         log_low_watermark: LOW_WATERMARK,
         tenant_turn: Duration::ZERO,
         large_step_work: if IS_CRAMPED { 4 } else { 32 },
-        ..Limits::default()
+        ..own
     };
     let small = Limits {
         spool_bytes: mib(8),

@@ -38,11 +38,7 @@ fn tell(saved_answers: u64, story: impl AsyncFnOnce(&Cluster, Arc<EventHeader>))
 
 /// The same with these queries acknowledged, and so many older ones that read the source. `room` is the tenant's and the logs'.
 fn tell_among(older: usize, acked: &[&str], room: [u64; 2], story: impl AsyncFnOnce(&Cluster, Arc<EventHeader>)) {
-    let rules = format!(".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b).");
-    let programs = vec![Program { rules, workers: 1, inputs: vec![vec![(0, 0)]], runs_away: true }];
-    let views = Vec::from([1, 0].map(|producer| View { from: vec![(producer, 0)], public: true }));
-    let spec = RandomNetwork { sources: 1, programs, views, ..RandomNetwork::default() };
-    let mut network = Network::check(&spec.definition()).unwrap();
+    let (mut network, spec) = with_one_program();
     [network.quotas.default.saved_answers, network.limits.log_saved_answers] = room;
     let cluster = &Cluster::of(World::new(0), network, spec, &Placement::default(), RETENTION);
     cluster.block_on(async {
@@ -60,6 +56,14 @@ fn tell_among(older: usize, acked: &[&str], room: [u64; 2], story: impl AsyncFnO
         await_failures(cluster, 1).await;
         story(cluster, before).await;
     });
+}
+
+fn with_one_program() -> (Network, RandomNetwork) {
+    let rules = format!(".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b).");
+    let programs = vec![Program { rules, workers: 1, inputs: vec![vec![(0, 0)]], runs_away: true }];
+    let views = Vec::from([1, 0].map(|producer| View { from: vec![(producer, 0)], public: true }));
+    let spec = RandomNetwork { sources: 1, programs, views, ..RandomNetwork::default() };
+    (Network::check(&spec.definition()).unwrap(), spec)
 }
 
 #[test_case(World::restart; "with disks")]
@@ -87,6 +91,57 @@ fn a_cursor_before_a_gap_outlasts_the_retention_and_a_restart_of_every_reader(re
     });
 }
 
+fn evaluators(cluster: &Cluster) -> Vec<NodeId> {
+    cluster.nodes().into_iter().filter(|&node| matches!(cluster.node(node).kind, NodeKind::Query { .. })).collect()
+}
+
+/// Bug 580. The logs have room for the answer of one wait, and no failure is as old as the retention when the disks are lost.
+#[test_case(0; "at the first failure")]
+#[test_case(1; "after one that is long over")]
+fn a_cursor_that_waits_outlasts_both_disks_though_the_floor_passes_it_during_the_rebuild(earlier_failures: usize) {
+    let ((mut network, spec), lag) = (with_one_program(), Duration::from_secs(10));
+    (network.limits.tenant_lag, network.limits.log_saved_answers) = (lag, ROOM_FOR_ONE);
+    network.quotas.default.work = 10_000_000;
+    let retention = 6 * lag;
+    let cluster = &Cluster::of(World::new(0), network, spec, &Placement::default(), retention);
+    cluster.limit.set((3 * retention, "the story does not begin"));
+    cluster.block_on(async {
+        // That is too much work to be loaded without a job.
+        let body = "v0(t, a, b), n = range(0, 100000 * strlen(t)), n * n = 1";
+        let text = format!(".decl answer{COLUMNS} .output answer answer(t, a, b) :- {body}.");
+        ask(cluster, Request::register(&cluster.network, TENANT.into(), QUERIES[0].into(), text).unwrap()).await;
+        write(cluster, Sign::Insert, &[["an", "old", "row"]]).await;
+        cluster.sleep(retention * 3 / 2).await;
+        for (sign, failures, lasts) in [(Sign::Insert, 1, lag / 2), (Sign::Delete, 0, 2 * lag)].repeat(earlier_failures)
+        {
+            fail_on_timeout(cluster, "a write is not taken");
+            write(cluster, sign, &[TRIGGER]).await;
+            await_failures(cluster, failures).await;
+            cluster.sleep(lasts).await;
+        }
+        let (before, _) = first_event(cluster, &QUERIES[..1], WatchStart::Answer { at_least: Vec::new() }).await;
+        write(cluster, Sign::Insert, &[TRIGGER]).await;
+        await_failures(cluster, 1).await;
+        cluster.limit.set((cluster.now() + 5 * retention, "the story does not end"));
+        cluster.sleep(lag / 2).await;
+
+        for copy in evaluators(cluster) {
+            cluster.world().delay_jobs(copy, 2 * retention);
+            cluster.world().restart_empty(copy);
+        }
+        cluster.sleep(retention * 3 / 2).await;
+        assert!(status(cluster).await.floor > before.cut.next());
+        evaluators(cluster).into_iter().for_each(|copy| cluster.world().delay_jobs(copy, Duration::ZERO));
+        cluster.sleep(retention).await;
+        write(cluster, Sign::Insert, &[["a", "new", "row"]]).await;
+        write(cluster, Sign::Delete, &[["an", "old", "row"], TRIGGER]).await;
+        let (_, pieces) = first_event(cluster, &QUERIES[..1], WatchStart::After(before.cursor.parse().unwrap())).await;
+        assert_eq!(pieces[0].kind, PieceKind::Merged);
+        let lists = RowRun::join(pieces).into_iter().map(|(_, sign, rows)| (sign, rows.iter().count()));
+        assert_eq!(Vec::from_iter(lists), [(Sign::Insert, 1), (Sign::Delete, 1)]);
+    });
+}
+
 /// One copy is enough.
 #[test_case(World::restart; "with disks")]
 #[test_case(World::restart_empty; "without disks")]
@@ -107,8 +162,7 @@ fn without_room_for_gap_answers_a_cursor_lasts_while_the_evaluators_do(restart: 
 /// Waits beyond the retention, restarts every evaluator without its disk, and mends the program.
 async fn outlast_both_copies(cluster: &Cluster) {
     cluster.sleep(4 * RETENTION).await;
-    let is_copy = |&node: &_| matches!(cluster.node(node).kind, NodeKind::Query { .. });
-    cluster.nodes().into_iter().filter(is_copy).for_each(|node| cluster.world().restart_empty(node));
+    evaluators(cluster).into_iter().for_each(|node| cluster.world().restart_empty(node));
     write(cluster, Sign::Delete, &[TRIGGER]).await;
 }
 

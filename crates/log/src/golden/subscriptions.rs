@@ -74,7 +74,8 @@ pub(super) fn commands(format: u32) -> Vec<Command> {
             let answer = AnswerId { cut: Cut(850), ..piece.answer.clone() };
             commands.push(Command::GrantAnswer { answer: answer.clone(), size: 4, quota: 1000, capacity: 2000 });
             commands.push(Command::SaveWait(GapAnswerPiece { answer, since: Cut(840), ..piece }, "note".into()));
-            commands.push(Command::DropWait { tenant: tenant(), cut: Cut(950) });
+            commands.push(Command::DropWait { tenant: tenant(), cut: Cut(850), unless_sealed: true });
+            commands.push(Command::DropWait { tenant: tenant(), cut: Cut(950), unless_sealed: false });
         }
     }
     if format >= 12 {

@@ -468,6 +468,23 @@ fn no_evaluator_is_told_to_go_on_with_an_answer_that_is_unlike_its_own() {
     assert_eq!(first_piece(4, "lacks a"), begun(&[1, 1]));
 }
 
+/// An evaluator that has seen the answer there may have let the floor pass since the other copy asked for that.
+#[test]
+fn the_answers_of_a_wait_are_dropped_ahead_of_the_floor_only_until_the_seal_comes() {
+    let mut cluster = Cluster::keeping(2 * SECOND);
+    let acked = awaited(&mut cluster, &[TENANT]).remove(0);
+    for (cut, unless_sealed, stays) in
+        [(Cut(u64::MAX), true, false), (acked.cut, true, true), (acked.cut, false, false)]
+    {
+        let answer = AnswerId { cut, ..acked.clone() };
+        let fetch = Request::Fetch { answer: answer.clone(), offset: 0 };
+        let piece = GapAnswerPiece { answer, since: cut, size: 1, offset: 0, bytes: "x".into(), quota: 0, capacity: 0 };
+        assert_eq!(cluster.ask(Request::Change(Command::SaveWait(piece, "".into()))), Reply::Done);
+        cluster.ask(Request::Change(Command::DropWait { tenant: TENANT.into(), cut, unless_sealed }));
+        assert_eq!(matches!(cluster.ask(fetch), Reply::Fetched(..)), stays);
+    }
+}
+
 fn begun(bytes: &[u8]) -> Reply {
     Reply::Begun(cutwater_protocol::log::SavedPart::of([bytes]))
 }

@@ -309,6 +309,8 @@ pub enum Command {
         tenant: String,
         /// The last cut before a gap.
         cut: Cut,
+        /// Whether all stay if a later cut has been sealed. An evaluator may then have let the floor pass, as they were there.
+        unless_sealed: bool,
     },
     /// What a leader makes of a gateway's command. It is refused if that gateway lacks a revision or a revocation by then.
     Fenced {

@@ -87,7 +87,7 @@ impl Tenants {
             let tenant = &mut self.tenants[&id];
             tenant.catch_up(&self.backlog);
             self.upkeep.note_gaps(tenant);
-            due.extend(tenant.review_waits((self.history.floor, self.backlog.sealed), &mut self.events));
+            due.extend(tenant.review_waits(self.history.floor, &self.backlog, &mut self.events));
         }
         due
     }

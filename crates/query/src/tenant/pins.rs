@@ -5,6 +5,9 @@
 //! A *wait* is the last cut before a gap. It pins all the tenant's queries, as a watch waits there if any of its own has the gap. Those that do
 //! go first, since every reader that waits has one of them and the quota may not do for all. A wait is over once the floor is at a cut from
 //! which its readers could go on, unless an ack lies within a tenant's gap after it.
+//!
+//! A wait is archived while its readers wait, and not only at the seal: they cannot move on, and an evaluator that has lost its disk may
+//! come to that cut too late. Some time after they could go on, its answers are dropped until the seal comes, as they would take up room for a retention.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,8 +19,9 @@ use cutwater_history::History;
 use cutwater_protocol::{Cut, Gaps, Marks, QueryId, SourcePositions};
 use cutwater_rows::Changes;
 
-use super::{Past, Tenant};
+use super::{Past, Query, Tenant};
 use crate::{
+    backlog::Backlog,
     events::{Pin, PinKind, TenantEvent},
     registry_client::{Refusal, Upload},
 };
@@ -119,10 +123,15 @@ impl Tenant {
         Ok(self.gap_note(query, cut).map(|note| Upload { bytes: rows.pack(), since, note }))
     }
 
-    /// Has the waits that are over dropped, and returns the pins of those below the seal that are to be archived next.
-    pub(crate) fn review_waits(&mut self, (floor, sealed): (Cut, Cut), events: &mut Vec<TenantEvent>) -> Vec<Pin> {
-        let is_dropping = self.drop_waits(floor, events);
-        let (waits, is_operator, pins) = (self.waits(floor), self.is_operator(), &mut self.pins);
+    /// Has the waits that are over dropped, and returns the pins of those that are to be archived next.
+    pub(crate) fn review_waits(&mut self, floor: Cut, backlog: &Backlog, events: &mut Vec<TenantEvent>) -> Vec<Pin> {
+        let (is_dropping, waits) = (self.drop_waits(floor, events), self.waits(floor));
+        for &cut in waits.range(backlog.sealed..) {
+            if self.can_wait_for_the_seal(cut, backlog.released) && self.pins.dropped.insert(cut, floor).is_none() {
+                events.push(TenantEvent::WaitOver { tenant: self.id, cut, unless_sealed: true });
+            }
+        }
+        let (is_operator, pins) = (self.is_operator(), &mut self.pins);
         pins.refused.retain(|&(cut, _), _| cut >= floor);
         pins.retried.retain(|&cut| cut >= floor);
         if pins.first_without_room() == Some(floor) && !is_dropping {
@@ -135,8 +144,18 @@ impl Tenant {
         waits.iter().filter(|_| is_operator).for_each(|&cut| _ = pins.positions.entry(cut).or_default());
 
         let pin = |cut, query| Pin { cut, tenant: self.id, kind: PinKind::Wait, query };
-        let due = waits.range(..sealed).flat_map(|&cut| self.queries.keys().map(move |&query| pin(cut, query)));
+        let due = waits.into_iter().filter(|&cut| cut < backlog.sealed || self.first_after_wait(cut).is_none());
+        let due = due.flat_map(|cut| self.queries.keys().map(move |&query| pin(cut, query)));
         self.most_needed(due.filter(|&pin| self.is_unarchived(pin, floor)).collect())
+    }
+
+    /// Whether a wait has answers in the registry that its diffs can give again, and its readers could go on by the cut `long_ago`.
+    /// The other copy has then come there too, and does not save them anew.
+    fn can_wait_for_the_seal(&self, cut: Cut, long_ago: Cut) -> bool {
+        let mut saved = self.queries.values().filter(|query| query.gap_answers.contains_key(&cut)).peekable();
+        saved.peek().is_some()
+            && saved.all(|query| query.failure.is_none() && query.since <= cut)
+            && self.first_after_wait(cut).is_some_and(|end| end <= long_ago)
     }
 
     /// Asks once at each floor for the answers of the waits that are over to be dropped. Returns whether it has asked now.
@@ -153,7 +172,7 @@ impl Tenant {
             let is_over =
                 self.end_of_wait(cut, known) == Some(known) && partial.range(cut.next()..known).next().is_none();
             if is_over && self.pins.dropped.insert(cut, floor).is_none() {
-                events.push(TenantEvent::WaitOver(self.id, cut));
+                events.push(TenantEvent::WaitOver { tenant: self.id, cut, unless_sealed: false });
                 has_asked = true;
             }
         }
@@ -164,7 +183,16 @@ impl Tenant {
     /// A query that has no answer there is in no such watch, so its gaps do not count. But the other copy may have saved one at a
     /// cut that is within a gap here, if that gap has begun at a cut that was already served.
     pub(super) fn end_of_wait(&self, cut: Cut, floor: Cut) -> Option<Cut> {
-        let answered = self.queries.iter().filter(|(_, query)| query.is_pinned(cut));
+        self.end_of_wait_among(cut, floor, |query| query.is_pinned(cut))
+    }
+
+    /// The same for a wait from the floor on, where any query may have an answer.
+    fn first_after_wait(&self, cut: Cut) -> Option<Cut> {
+        self.end_of_wait_among(cut, cut, |query| query.first_cut <= cut)
+    }
+
+    fn end_of_wait_among(&self, cut: Cut, floor: Cut, has_answer: impl Fn(&Query) -> bool) -> Option<Cut> {
+        let answered = self.queries.iter().filter(|(_, query)| has_answer(query));
         let gaps = answered.filter_map(|(&id, query)| {
             let (mut gaps, saved) = (self.suspensions.gaps.get(&id)?.clone(), query.gap_answers.get(&cut));
             // Nobody waits there for the tenants that the answer lacks.
