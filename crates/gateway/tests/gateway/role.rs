@@ -245,6 +245,24 @@ fn a_slow_reader_holds_little_and_delays_no_other() {
     assert_eq!(cluster.event(slow), Ok((PieceKind::Diff, 400_000)));
 }
 
+/// Bug 720.
+#[test]
+fn a_request_that_has_not_opened_goes_on_with_the_query_that_replaces_its_own() {
+    let mut cluster = Cluster::start();
+    cluster.register("ann", ITEMS);
+    let (opened, at_least) = (cluster.follow("ann"), vec![(NORTH, Position(1))]);
+    let waiting = [WatchStart::Answer { at_least: at_least.clone() }, WatchStart::Snapshot { at_least }]
+        .map(|begin| cluster.submit(watch("ann", begin)));
+    cluster.world.run_for(Duration::from_secs(1));
+    cluster.replace("ann", &ITEMS.replace("items(_, n)", "items(_, n), n > 0"));
+    assert_eq!(code(cluster.next(opened)), ErrorCode::QueryDeleted);
+    cluster.insert("ann", 0..3);
+    for request_id in waiting {
+        assert_eq!(cluster.next(request_id), Reply::Opened(vec![NORTH]));
+        assert_eq!(cluster.event(request_id), Ok((PieceKind::Snapshot, 2)));
+    }
+}
+
 #[test]
 fn at_least_holds_a_snapshot_back_for_30_s_and_no_longer() {
     let mut cluster = Cluster::start();

@@ -206,6 +206,14 @@ impl Cluster {
         assert_eq!(self.call(request), Reply::Registered { created: true });
     }
 
+    /// Gives it other rules.
+    pub fn replace(&mut self, tenant: &str, text: &str) {
+        let known = self.call(Request::Version { tenant: tenant.into(), name: "q".into() });
+        let Reply::Version(version) = known else { panic!("{known:?}") };
+        let request = Request::register(&self.network, tenant.into(), "q".into(), text.into()).unwrap();
+        assert_eq!(self.call(request.replacing(version)), Reply::Replaced);
+    }
+
     pub fn insert(&mut self, tenant: &str, items: Range<i64>) {
         assert!(matches!(self.call(write(tenant, items)), Reply::Written(_, _)));
     }

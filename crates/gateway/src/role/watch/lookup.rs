@@ -43,8 +43,11 @@ impl WatchState {
                 }
             }
             (reply, &Stage::Failing { since, .. }) => {
-                if let log::Reply::Found(found) = reply {
-                    self.check(found)?;
+                if let log::Reply::Found(found) = reply
+                    && !self.check(found)?.iter().map(|query| &query.id).eq(&self.ids)
+                {
+                    self.begin_again(context);
+                    return Ok(());
                 }
                 self.stage = Stage::Failing { since, next_lookup: context.io.now() + LOOKUP_INTERVAL };
             }
@@ -93,11 +96,11 @@ impl WatchState {
         Ok(())
     }
 
-    /// The queries, if all exist, have not failed, and are the same as at an earlier lookup.
+    /// The queries, if all exist and have not failed. Until the watch has opened, it goes on with one that has replaced its own.
     fn check(&self, found: Vec<Option<Query>>) -> Result<Vec<Query>, Refusal> {
         let mut queries = Vec::with_capacity(found.len());
         for (index, query) in found.into_iter().enumerate() {
-            let same = |query: &Query| self.ids.get(index).is_none_or(|&id| id == query.id);
+            let same = |query: &Query| !self.opened || self.ids[index] == query.id;
             let query = query.filter(same).ok_or_else(|| self.deleted(index))?;
             if let Some(reason) = &query.failure {
                 let name = &self.request.queries[index];

@@ -144,7 +144,7 @@ impl WatchState {
         true
     }
 
-    fn begin_again(&mut self, context: &mut Context) {
+    pub(super) fn begin_again(&mut self, context: &mut Context) {
         self.unsubscribe(context.io, context.evaluators);
         self.stage = Stage::LookingUp;
         self.look_up(context);
