@@ -44,6 +44,7 @@ impl Registry {
             Command::SaveBareGapAnswer(piece) => self.save_gap_answer(piece, Bytes::new(), false, effects),
             Command::DropGapAnswers { tenant, cut } => self.drop_wait(&tenant, cut, false, effects),
             Command::RecordWork { tenant, id, work } => self.record_work(&tenant, id, work, effects),
+            Command::RecordIssue { .. } => Reply::Done,
             _ => unreachable!("an entry of the present format"),
         }
     }

@@ -76,9 +76,6 @@ pub struct Registry {
     next: Position,
     /// What formats 8 and 9 have recorded of some queries. It decides which of their entries take a position.
     work: BTreeMap<QueryId, u64>,
-    /// By subject, the latest time of a `Command::RecordIssue`. Nothing reads it, but snapshots of format 11 have it.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    latest_issues: BTreeMap<String, u64>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     kept_rows: KeptRows,
 }
@@ -149,11 +146,6 @@ impl Registry {
                 self.drop_wait(&tenant, cut, is_spared, effects)
             }
             Command::SaveRows(piece) => self.save_rows(piece),
-            Command::RecordIssue { subject, time } => {
-                let latest = self.latest_issues.entry(subject).or_default();
-                *latest = time.max(*latest);
-                Reply::Done
-            }
             Command::Fenced { catalog, .. } if catalog < self.catalog.required_version() => {
                 Reply::Overloaded(Overload::Fenced)
             }
@@ -171,6 +163,7 @@ impl Registry {
             | Command::SaveFormat10GapAnswer(..)
             | Command::SaveGapAnswer(..)
             | Command::DropGapAnswers { .. }
+            | Command::RecordIssue { .. }
             | Command::RecordWork { .. }) => self.apply_earlier(earlier, effects),
         };
         if effects.entry_had_effect() || self.subscriptions.have_changed_at(self.next) {

@@ -269,6 +269,9 @@ fn cuts(format: u32) -> Vec<CutEntry> {
     if format >= 11 {
         cuts.push(CutEntry { begins: Begins::Permit(ProgramId(300), 2, Cut(3)), ..CutEntry::default() });
     }
+    if format >= 12 {
+        cuts.push(CutEntry { begins: Begins::Catalog(300), ..CutEntry::default() });
+    }
     cuts
 }
 

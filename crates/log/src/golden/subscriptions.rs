@@ -5,7 +5,7 @@ use std::time::Duration;
 use cutwater_protocol::{
     Cut, CutRange, Position, QueryId,
     log::{
-        AnswerId, Command, GapAnswerPiece, QueryVersion, Registration,
+        AnswerId, Command, GapAnswerPiece, QueryVersion, Registration, RegistryQuotas,
         subscriptions::{Acknowledged, Action, Hold, Release, SubscriptionCommand},
     },
 };
@@ -87,6 +87,12 @@ pub(super) fn commands(format: u32) -> Vec<Command> {
         }
         let release = Release { epoch: EPOCH, after: Some(Cut(9200)), through: Cut(9201) };
         commands.push(on("kept", Action::ReleaseDiff(release)));
+        commands.push(Command::Fenced { catalog: 300, command: on("kept", Action::OrderSnapshot).into() });
+        let query =
+            |text: &str| Registration { tenant: "gamma".into(), name: name(), text: text.into(), views: Vec::new() };
+        let quotas = RegistryQuotas { queries: 10, text_bytes: 1000, members: 200 };
+        commands.push(Command::RegisterWithin { registration: query("old"), quota: 10 });
+        commands.push(Command::ReplaceAt { registration: query("new"), version: at(0), quotas });
     }
     commands
 }
