@@ -1,9 +1,10 @@
 //! Plays a workload through all its programs, and prints the CPU time of each marked write.
 //!
-//!     cargo run --release -p cutwater-tenant --example replay -- WORKLOAD [--queries] [--cut-ms 18] [--work] [--threads 1]
+//!     cargo run --release -p cutwater-tenant --example replay -- WORKLOAD [--queries] [--marks] [--cut-ms 18] [--work] [--threads 1]
 //!
 //! The time is that of loading, evaluating, encoding and committing. No disk, socket or compression is in it. Two builds print
 //! equal digests if every output had the same changes at every cut. With more threads, it is that of the one which does all that is not divided.
+//! With `--marks` it leaves out the steady traffic.
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
@@ -12,11 +13,12 @@ use std::{
     path::Path,
 };
 
+use cutwater_datalog::shape::Templates;
 use cutwater_engine::{Budget, DeltaRules, Evaluator};
 use cutwater_plan::QueryId;
 use cutwater_rows::{Changes, ChangesBuilder, Row, STREAM_CHUNK_BYTES, Sign, Value};
 use cutwater_store::parallel::Parallelism;
-use cutwater_tenant::{Outcome, PublicView, Tenant};
+use cutwater_tenant::{Interest, Outcome, PublicView, Tenant};
 use cutwater_topology::{Audience, Network, Output, Publisher, SourceId, ViewId};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -33,6 +35,8 @@ struct Total {
     cuts: u64,
     /// Of the programs and of the queries: the CPU time of the calling thread, that of all, and the wall time.
     seconds: [[f64; 3]; 2],
+    /// The most CPU time that one tenant has taken at a cut.
+    largest: f64,
     rows: u64,
     digest: u64,
 }
@@ -49,7 +53,9 @@ fn main() {
     let mut tenants = flag("--queries").map(|_| Tenants::new(folder, &network, parallelism));
     let (mut facts, mut totals) = (HashMap::new(), BTreeMap::<String, Total>::new());
     let cut_ms = flag("--cut-ms").map_or(18, |at| arguments[at + 1].parse().unwrap());
-    for (cut, (mark, transactions)) in (1..).zip(cuts(folder, &network, cut_ms)) {
+    let cuts =
+        cuts(folder, &network, cut_ms).into_iter().filter(|(mark, _)| mark != "steady" || flag("--marks").is_none());
+    for (cut, (mark, transactions)) in (1..).zip(cuts) {
         let (mut streams, total) =
             (effects(&network, &mut facts, transactions), totals.entry(mark.clone()).or_default());
         total.cuts += 1;
@@ -69,9 +75,9 @@ fn main() {
         }
         tenants.iter_mut().for_each(|tenants| tenants.commit(&network, (cut, &mark), &streams, total));
     }
-    for (mark, Total { cuts, seconds: [[programs, all, wall], [queries, ..]], rows, digest }) in totals {
+    for (mark, Total { cuts, seconds: [[programs, all, wall], [queries, ..]], largest, rows, digest }) in totals {
         println!(
-            "{mark:10} programs {programs:7.3} s (all threads {all:.3}, wall {wall:.3}), queries {queries:7.3} s, {cuts} cuts, {rows} rows, digest {digest:016x}"
+            "{mark:10} programs {programs:7.3} s (all threads {all:.3}, wall {wall:.3}), queries {queries:7.3} s (the largest {largest:.3}), {cuts} cuts, {rows} rows, digest {digest:016x}"
         );
     }
     for (program, evaluator) in network.programs.values().zip(&programs).filter(|_| flag("--work").is_some()) {
@@ -82,6 +88,9 @@ fn main() {
             .for_each(|(name, it)| println!("work {} {name} {}", program.name, it.cost.work));
     }
     println!("the programs hold {} MiB", programs.iter().map(|it| it.profile().bytes()).sum::<u64>() >> 20);
+    let usages = tenants.iter().flat_map(|it| it.0.values()).map(|(tenant, _)| tenant.usage());
+    let (bytes, work) = usages.fold((0, 0), |(bytes, work), it| (bytes + it.bytes, work + it.work));
+    println!("the tenants are charged {} MiB, and have done {work} units of work", bytes >> 20);
     std::process::exit(0);
 }
 
@@ -178,23 +187,30 @@ fn as_sent(list: &mut ChangesBuilder) -> Changes {
     list.finish().coded(STREAM_CHUNK_BYTES)
 }
 
-/// Each tenant, with the views that it reads; and the public views.
-struct Tenants(BTreeMap<String, (Tenant, HashSet<ViewId>)>, BTreeMap<ViewId, PublicView>);
+/// Each tenant, with the views that it reads; the public views; and who reads each of their keys.
+struct Tenants(
+    BTreeMap<String, (Tenant, HashSet<ViewId>)>,
+    BTreeMap<ViewId, PublicView>,
+    HashMap<(usize, u32), HashSet<String>>,
+);
 
 impl Tenants {
     fn new(folder: &Path, network: &Network, parallelism: Parallelism) -> Tenants {
-        let mut all = Tenants(BTreeMap::new(), BTreeMap::new());
+        let (mut all, templates) = (Tenants(BTreeMap::new(), BTreeMap::new(), HashMap::new()), Templates::default());
         let new =
             || (Tenant::with_parallelism(Budget { bytes: 8 << 30, ..Budget::default() }, parallelism), HashSet::new());
         for (id, query) in (0..).zip(lines(&folder.join("queries.jsonl")).iter().map(|line| json(line))) {
             // The operator's queries are left out.
             let Some(tenant) = query["tenant"].as_str() else { continue };
-            let (plan, views) = network.compile_query(query["text"].as_str().unwrap(), false).unwrap();
+            let text = query["text"].as_str().unwrap();
+            let find = network.view_finder(text, false);
+            let instance = templates.compile(text, &|name| Some(&network.views[&find(name)?].columns)).unwrap();
+            let views = Vec::from_iter(instance.template.plan.inputs().filter_map(|(_, input)| find(&input.name)));
             let (tenant, read) = all.0.entry(tenant.into()).or_insert_with(new);
             for &view in views.iter().filter(|view| network.views[view].audience == Audience::Public) {
                 tenant.share(view.0, all.1.entry(view).or_default());
             }
-            tenant.add(QueryId(id), &plan, &Vec::from_iter(views.iter().map(|view| view.0)));
+            tenant.add(QueryId(id), &instance, &Vec::from_iter(views.iter().map(|view| view.0)));
             read.extend(views);
         }
         all
@@ -202,8 +218,12 @@ impl Tenants {
 
     fn commit(&mut self, network: &Network, (cut, mark): (u64, &str), streams: &Streams, total: &mut Total) {
         let lists = |view: &ViewId| network.views[view].from.iter().filter_map(|from| streams.get(from)).flatten();
+        let (mut concerned, mut concerns_all) = (HashSet::new(), cut == 1);
         for (view, public) in &self.1 {
-            timed(mark, &mut total.seconds[1], || public.publish(cut, Vec::from_iter(lists(view).cloned()).iter()));
+            let keys = timed(mark, &mut total.seconds[1], || public.publish(cut, lists(view))).keys;
+            concerns_all |= keys.is_none();
+            concerned
+                .extend(keys.into_iter().flatten().filter_map(|key| self.2.get(&(view.0, key))).flatten().cloned());
         }
         let mut divided = HashMap::<&[u8], BTreeMap<ViewId, ChangesBuilder>>::new();
         for (id, view) in &network.views {
@@ -216,11 +236,20 @@ impl Tenants {
         for (name, (tenant, read)) in &mut self.0 {
             let own = divided.get_mut(name.as_bytes()).into_iter().flatten().filter(|(view, _)| read.contains(view));
             let own = Vec::from_iter(own.map(|(view, list)| (view.0, as_sent(list))));
-            let outcomes = timed(&format!("{mark}?"), &mut total.seconds[1], || {
+            if own.is_empty() && !concerns_all && !concerned.contains(name) {
+                continue;
+            }
+            let before = total.seconds[1][0];
+            let (outcomes, interests) = timed(&format!("{mark}?"), &mut total.seconds[1], || {
                 tenant.advance_public(cut);
                 own.iter().for_each(|(view, list)| tenant.change(*view, list));
-                (tenant.commit(u64::MAX).unwrap(), tenant.take_interests()).0
+                (tenant.commit(u64::MAX).unwrap(), tenant.take_interests())
             });
+            total.largest = total.largest.max(total.seconds[1][0] - before);
+            for Interest { view, key, begins } in interests {
+                let readers = self.2.entry((view, key)).or_default();
+                _ = if begins { readers.insert(name.clone()) } else { readers.remove(name) };
+            }
             for (query, outcome) in outcomes {
                 let Outcome::Changed(lists) = outcome else { panic!("{query:?}: {outcome:?}") };
                 lists.iter().for_each(|list| total.note((cut, usize::MAX, query.0 as usize), list));
