@@ -745,5 +745,6 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 640: a revision that was staged before a repair](bug-640-a-revision-staged-before-a-repair.md)
 - [Bug 641: messages in a backup](bug-641-messages-in-a-backup.md)
 - [Bug 700: killed nodes kept `up` from starting](bug-700-killed-nodes-kept-up-from-starting.md)
+- [Bug 721: a preview forgot a gap that had ended](bug-721-a-preview-forgot-a-gap-that-had-ended.md)
 
 Unsteady tests, and their causes: [of the servers](unsteady-tests-of-the-servers.md), and [of the readers](unsteady-tests-of-the-readers.md).

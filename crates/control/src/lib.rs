@@ -241,6 +241,7 @@ impl Controller {
             stale: cuts.stale().collect(),
             failures,
             tenant_failures,
+            gaps: cuts.failed.iter().map(|(&program, failed)| (program, failed.gaps.clone())).collect(),
             nodes,
             hosts: self.mover.hosts.statuses(now),
             retention: self.retention,

@@ -2,16 +2,20 @@
 //!
 //! A query that would still wait for one gets no diff. One that would go on gets a merged diff from its last answer, which
 //! is that of the cut before it began to wait. Once the streams have dropped that cut, the answer is the one that the registry has
-//! saved there. If it had no room for that, the whole new answer is counted.
+//! saved there. If it had no room for that, the whole new answer is counted. Above the floor, only a tenant's gap can hide that cut's
+//! rows. A query whose answer has not been saved there is then undecided.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use cutwater_log_client::{
     Download,
     registry::{self, QueryAttribute, RegistryRow},
 };
 use cutwater_protocol::{
-    Cut, QueryId,
+    Cut, Gaps, QueryId,
     examine::Failure,
     log::{self, AnswerId, RegisteredQuery},
 };
@@ -20,9 +24,14 @@ use cutwater_topology::{Catalog, Network, Outage, Output, ProgramId, Publisher, 
 
 use crate::task::{Cluster, Wanted};
 
-/// The programs that have failed at the cut and are yet to be mended, each with the first cut of its gap.
-#[derive(PartialEq, Eq)]
-pub(super) struct Failed(BTreeMap<ProgramId, Cut>);
+/// What the cut log knows of failed programs.
+pub(super) struct Failed {
+    /// Those that have failed at the cut and are yet to be mended, each with the first cut of its gap.
+    pub open: BTreeMap<ProgramId, Cut>,
+    /// Their gaps and those of all others, as far as they end above the floor.
+    gaps: BTreeMap<ProgramId, Gaps>,
+    pub floor: Cut,
+}
 
 /// The queries that are answered before a revision or after it, each list by tenant.
 #[derive(Default)]
@@ -40,24 +49,26 @@ impl Failed {
         let Some(log::Reply::Status(status)) = cluster.call(vec![log::Request::Status]).await.pop() else {
             unreachable!("the reply to a request for the status")
         };
-        let gaps = status.failures.iter().map(|(&program, (failure, _))| (program, failure.cut));
-        Failed(gaps.filter(|(id, cut)| *cut <= cluster.at.cut && cluster.network.programs.contains_key(id)).collect())
+        let starts = status.failures.iter().map(|(&program, (failure, _))| (program, failure.cut));
+        let open = starts.filter(|(id, cut)| *cut <= cluster.at.cut && cluster.network.programs.contains_key(id));
+        Failed { open: open.collect(), gaps: status.gaps, floor: status.floor }
     }
 
     /// Takes over the starts of gaps that have moved back since, and returns whether any has. While a copy is silent, a gap first
     /// begins at a later cut than the one that fails.
     pub async fn move_back(&mut self, cluster: &Cluster) -> bool {
-        if self.0.is_empty() {
+        if self.open.is_empty() {
             return false;
         }
-        let mut earlier = Failed::fetch(cluster).await.0;
-        earlier.retain(|program, start| self.0.get(program).is_some_and(|known| *start < *known));
-        self.0.extend(&earlier);
+        let mut earlier = Failed::fetch(cluster).await.open;
+        earlier.retain(|program, start| self.open.get(program).is_some_and(|known| *start < *known));
+        self.open.extend(&earlier);
+        earlier.iter().for_each(|(&program, &start)| self.gaps.entry(program).or_default().insert((start, None)));
         !earlier.is_empty()
     }
 
     pub fn has(&self, program: ProgramId) -> bool {
-        self.0.contains_key(&program)
+        self.open.contains_key(&program)
     }
 
     /// Sorts queries by what the failures mean for them. Each is left with the views that it reads, as it does not wait for one that
@@ -71,12 +82,12 @@ impl Failed {
         let present = &*cluster.network;
         let before = present.outage(|program| self.has(program));
         let revisions = catalog.revisions.iter().rev().filter(|it| it.number <= cluster.at.revision);
-        let past = Vec::from_iter(revisions.map(|it| (it, it.network.outage(|program| self.has(program)))));
+        let past =
+            Vec::from_iter(revisions.map(|it| (it, it.network.outage(|program| self.gaps.contains_key(&program)))));
         let mut groups = Groups::default();
         for mut query in queries {
             let waits = |query: &RegisteredQuery| {
-                [(present, &before), (next, after)]
-                    .map(|(network, outage)| self.gap_of(query, network, outage).is_some())
+                [(present, &before), (next, after)].map(|(network, outage)| !behind(query, network, outage).is_empty())
             };
             if waits(&query) != [false; 2]
                 && let Ok((_, read)) = present.compile_query(&query.text, query.tenant == Shard::OPERATOR)
@@ -95,25 +106,27 @@ impl Failed {
         groups
     }
 
-    /// The first cut of the earliest gap that a query is behind in a network.
-    fn gap_of(&self, query: &RegisteredQuery, network: &Network, outage: &Outage) -> Option<Cut> {
-        let views = query.known.views.iter().filter_map(|view| network.views.get(view));
-        outage.behind(views.flat_map(|view| &view.from)).iter().map(|program| self.0[program]).min()
-    }
-
-    /// The cut after which a query has been behind these failures without a break. A revision may have put it behind one that
-    /// had begun before, or moved it from one to another. `past` has the latest revision first.
+    /// The cut after which a query has been in gaps without a break. Some may have ended since. A revision may have put it behind one
+    /// that had begun before, or moved it from one to another. `past` has the latest revision first.
     fn last_cut(&self, query: &RegisteredQuery, cluster: &Cluster, past: &[(&Revision, Outage)]) -> Cut {
         let mut last = cluster.at.cut;
         for (revision, outage) in past {
-            let Some(gap) = self.gap_of(query, &revision.network, outage).filter(|&gap| gap <= last) else { break };
-            match revision.in_force_at.filter(|&since| since > (cluster.at.epoch, gap)) {
+            let programs = behind(query, &revision.network, outage).into_iter();
+            let gaps = programs.fold(Gaps::default(), |all, program| all.union(&self.gaps[&program]));
+            let outside = gaps.last_outside(last);
+            match revision.in_force_at.filter(|&since| since > (cluster.at.epoch, outside)) {
                 Some((_, since)) => last = since.previous(),
-                None => return gap.previous(),
+                None => return outside,
             }
         }
         last
     }
+}
+
+/// The programs of an outage that a query depends on in a network.
+fn behind(query: &RegisteredQuery, network: &Network, outage: &Outage) -> BTreeSet<ProgramId> {
+    let views = query.known.views.iter().filter_map(|view| network.views.get(view));
+    outage.behind(views.flat_map(|view| &view.from))
 }
 
 /// Takes out of a group those that are known to have been registered after its `last` cut. They have never had an answer.
@@ -136,11 +149,11 @@ pub(super) async fn take_unanswered(
     Ok(group.extract_if(.., |query| younger.contains(&query.known.id)).collect())
 }
 
-/// The gap answers of these queries up to a cut. Where two gaps overlap, a query's is from before the first.
+/// The latest gap answers of these queries among some cuts. Where two gaps overlap, a query's is from before the first.
 pub(super) async fn answers_at(
     cluster: &Cluster,
     queries: &[RegisteredQuery],
-    last: Cut,
+    cuts: RangeInclusive<Cut>,
 ) -> BTreeMap<QueryId, Changes> {
     let saved = Wanted { output: Output { publisher: Publisher::Registry, relation: registry::SAVED }, having: None };
     let mut latest = BTreeMap::new();
@@ -148,7 +161,7 @@ pub(super) async fn answers_at(
         if let RegistryRow::Query { id, about: QueryAttribute::GapAnswer { epoch, cut, .. }, .. } =
             RegistryRow::decode(registry::SAVED, row)
             && epoch == cluster.at.epoch
-            && cut <= last
+            && cuts.contains(&cut)
         {
             latest.entry(id).and_modify(|it| *it = cut.max(*it)).or_insert(cut);
         }

@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 
 use cutwater_api::{BrokenQuery, DroppedFacts, Preview};
 use cutwater_protocol::{
-    QueryId,
+    Cut, QueryId,
     examine::Failure,
     log::{self, RegisteredQuery},
 };
@@ -66,7 +66,8 @@ pub(crate) async fn preview(
     let mut failed = Failed::fetch(cluster).await;
     let Preview { queries, broken, undecided, .. } = loop {
         match compare((cluster, catalog), &next, &failed, kept.clone()).await {
-            Err(Failure::InGap) if std::mem::replace(&mut failed, Failed::fetch(cluster).await) != failed => {}
+            Err(Failure::InGap) if std::mem::replace(&mut failed, Failed::fetch(cluster).await).open != failed.open => {
+            }
             Ok(_) if failed.move_back(cluster).await => {}
             outcome => break outcome?,
         }
@@ -100,7 +101,11 @@ async fn compare(
                 answers::recall((cluster, catalog), next, rows, &group, known);
             }
             None => {
-                let mut saved = gaps::answers_at(cluster, &group, last).await;
+                let is_sealed = last < Failed::fetch(cluster).await.floor;
+                let mut saved = gaps::answers_at(cluster, &group, if is_sealed { Cut(0) } else { last }..=last).await;
+                for query in group.iter().filter(|query| !is_sealed && !saved.contains_key(&query.known.id)) {
+                    findings.add_undecided(query, "a tenant's gap hides the rows of its last answer".to_owned());
+                }
                 let ids = group.iter().map(|query| query.known.id);
                 waiting.answers.extend(ids.map(|id| (id, saved.remove(&id).unwrap_or_default())));
             }

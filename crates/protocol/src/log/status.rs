@@ -7,7 +7,7 @@ use cutwater_topology::{ProgramId, SourceId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cut, Epoch,
+    Cut, Epoch, Gaps,
     report::{Failure, HostStatus, Report},
 };
 
@@ -36,6 +36,9 @@ pub struct Status {
     /// The same for the gaps of single tenants.
     #[serde(default)]
     pub tenant_failures: BTreeMap<ProgramId, Vec<(Failure, u64)>>,
+    /// Each program's own gaps for all that end above the floor, whether they are open or not.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub gaps: BTreeMap<ProgramId, Gaps>,
     /// `None` for a node that has not been heard.
     pub nodes: BTreeMap<NodeId, Option<NodeStatus>>,
     /// By name.

@@ -437,6 +437,7 @@ mod tests {
         let reported = log::Status {
             stale: Vec::new(),
             tenant_failures: Default::default(),
+            gaps: BTreeMap::new(),
             epoch,
             cut,
             time: 0,
