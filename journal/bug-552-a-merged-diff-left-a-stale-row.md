@@ -36,6 +36,8 @@ A reader that goes back to the acknowledged state sends the same requests, and c
 | A note in the registry of how far streams have come | A write whenever a stream opens or ends, and a reader that comes back at once races it |
 | **The diff, and then the snapshot** | Chosen. Nobody gets less than before. The acknowledgement between the two is made void by a mark on the diff's id. Resuming from that id first meant `acked`, which another reader may have moved; it now gives the snapshot. It costs one more event, which `replay=true` or `false` saves |
 
+**Bug 736.** A stream that resumed from such an id took the subscription's latest queries for its snapshot. If those had changed, the snapshot was of a later cut, or with `hold_above` the stream ended with `410`.
+
 **What is left.** A watch of queries promises exact diffs from the acknowledged cursor and no snapshot, so there a reader that is ahead has to say so. So has one that breaks off within a replay and goes on from an id of its own.
  With `hold_above`, a snapshot that cannot be had at its diff's cut is `410`.
 

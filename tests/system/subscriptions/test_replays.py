@@ -8,7 +8,7 @@ import pytest
 from harness import Cluster, events, eventually, wait_for
 from harness.command import start
 from harness.drivers import DRIVERS, FILES, Driver, nth, printed
-from harness.steps import await_floor
+from harness.steps import await_floor, is_served
 
 ALL = ".decl a(x: number) .output a a(x) :- e(x)."
 T, S = "tenant:t", "/v1/subscriptions/s"
@@ -185,6 +185,24 @@ def test_a_merged_diff_that_comes_later_in_a_replay_gives_way_too(partial):
         applied += until(reading, lambda event: has(last)(event) and not event.get("behind"))
 
         assert rows_after(applied) == {"q": [1, 2, 11]}
+
+
+@pytest.mark.bug(736)
+def test_the_snapshot_after_a_provisional_id_is_of_its_cut_though_the_queries_have_changed():
+    overflow = {"e": [["t", 2**63 - 1]]}
+    with Cluster(FAILING) as cluster:
+        for name in "q", "later":
+            cluster.register("t", name, ".decl a(n: number) .output a a(n) :- next(_, n).")
+        cluster.ok(T, "PUT", S, {"queries": ["q"]})
+        cluster.ok(T, "POST", f"{S}/acks", {"cursor": next(stream(cluster, f"{S}/events"))["cursor"]})
+        cluster.write("s", insert=overflow)
+        assert is_served(cluster, cluster.write("s", delete=overflow, insert={"e": [["t", 1]]}))
+        merged = until(stream(cluster, f"{S}/events?after=acked"), lambda event: event.get("merged"))[-1]
+        cluster.ok(T, "PUT", S, {"queries": ["q", "later"]})
+
+        snapshot = next(reading := stream(cluster, f"{S}/events?after={merged['cursor']}"))
+        assert (snapshot["event"], snapshot["cut"], snapshot["queries"]) == ("snapshot", merged["cut"], ["q"])
+        assert rows_after([snapshot, *until(reading, lambda event: event.get("added"))]) == {"q": [2], "later": [2]}
 
 
 @pytest.mark.parametrize("language", DRIVERS)

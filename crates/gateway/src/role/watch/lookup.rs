@@ -86,8 +86,8 @@ impl WatchState {
             return Ok(());
         }
         self.settle_start(cuts, tip, acked)?;
-        self.finish_replay(cuts);
         self.reader.iter_mut().for_each(|reader| reader.needs_locating = true);
+        self.finish_replay(cuts);
         let start = acked.filter(|acked| acked.epoch == tip.epoch && self.start == Start::After(acked.cut));
         if start.is_some_and(|start| start.cut < cuts.follower.floor()) {
             self.stage = Stage::Holding { is_at_released: false };
