@@ -6,7 +6,6 @@
 use super::{
     NEW, OLD, TOUCHED, Table, VACANT, clear,
     hash::RowId,
-    index::Index,
     search::{Key, with_key},
     words::{BATCH_ROWS, borrow},
 };
@@ -122,10 +121,6 @@ impl Table {
             ids.iter().rev().for_each(|&id| self.ids.free(id));
         }
         self.records.words.truncate(self.ids.bound() as usize * stride);
-        for index in &mut self.indexes {
-            if let Index::Hash(_, groups) = index {
-                groups.truncate(self.ids.bound());
-            }
-        }
+        self.indexes.iter_mut().for_each(|index| index.truncate(self.ids.bound()));
     }
 }

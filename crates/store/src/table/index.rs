@@ -7,7 +7,7 @@ use super::{
     interval::{IntervalColumns, IntervalIndex},
     record::{OMITTED, Records},
     search::{Keys, Places, with_key},
-    typical_slot_bytes, word_of,
+    typical_slot_bytes,
     words::{BATCH_ROWS, Column, few},
 };
 use crate::buffer::Buffer;
@@ -58,7 +58,7 @@ impl Index {
             Index::Hash(offsets, groups) => with_key!(places(records, offsets), ids.len(), key => {
                 ids.chunks(BATCH_ROWS).for_each(|ids| groups.add(key, records.rows(), ids, bound));
             }),
-            Index::Interval(interval) => ids.iter().for_each(|&id| interval.insert(id, |at| word_of(records, id, at))),
+            Index::Interval(interval) => interval.add(records, ids, bound),
             Index::Dropped => {}
         }
     }
@@ -69,7 +69,16 @@ impl Index {
             Index::Hash(offsets, groups) => {
                 with_key!(places(records, offsets), ids.len(), key => groups.remove(key, records.rows(), ids))
             }
-            Index::Interval(interval) => ids.iter().for_each(|&id| interval.remove(id, |at| word_of(records, id, at))),
+            Index::Interval(interval) => interval.remove(records, ids),
+            Index::Dropped => {}
+        }
+    }
+
+    /// No row has an id from this one on.
+    pub fn truncate(&mut self, bound: RowId) {
+        match self {
+            Index::Hash(_, groups) => groups.truncate(bound),
+            Index::Interval(interval) => interval.groups.truncate(bound),
             Index::Dropped => {}
         }
     }
@@ -83,7 +92,7 @@ impl Index {
     }
 }
 
-fn places(records: &Records, offsets: &[u32]) -> Places {
+pub(super) fn places(records: &Records, offsets: &[u32]) -> Places {
     let stored = offsets.iter().map(|&offset| records.places[offset as usize]).filter(|&place| place != OMITTED);
     let mut places = few(stored.map(|place| place as usize));
     if !places.is_sorted() {
@@ -142,13 +151,20 @@ impl Table {
         }
     }
 
-    /// An index that was made with interval columns.
-    pub fn interval(&self, index: IndexId) -> &IntervalIndex {
+    /// Lists the rows with a key, whose group this is, that end at `low` or later and start at `high` or earlier. A few others may be
+    /// among them. Returns how many runs of the index it has read.
+    pub fn search_interval(
+        &self,
+        index: IndexId,
+        key: (impl Iterator<Item = u32>, &Group),
+        [low, high]: [i64; 2],
+        found: &mut Vec<RowId>,
+    ) -> usize {
         let Index::Interval(interval) = &self.indexes[index as usize] else { unreachable!("an interval index") };
-        interval
+        interval.search(&self.records, key, [low, high], found)
     }
 
-    /// Any other index.
+    /// The groups of an index.
     #[inline]
     pub fn groups(&self, index: IndexId) -> &Groups {
         self.hash_index(index).1
@@ -183,7 +199,10 @@ impl Table {
 
     #[inline]
     fn hash_index(&self, index: IndexId) -> (&[u32], &Groups) {
-        let Index::Hash(offsets, groups) = &self.indexes[index as usize] else { unreachable!("a hash index") };
-        (offsets, groups)
+        match &self.indexes[index as usize] {
+            Index::Hash(offsets, groups) => (offsets, groups),
+            Index::Interval(interval) => (&interval.key, &interval.groups),
+            Index::Dropped => unreachable!("an index in use"),
+        }
     }
 }

@@ -121,3 +121,27 @@ fn threads_give_the_ids_counts_and_groups_that_one_does() {
     }
     assert!(shared.held() > 80_000, "{} rows are not resized in slices", shared.held());
 }
+
+/// Groups pass back and forth through the sizes at which they are sorted, and cease to be.
+#[test]
+fn an_interval_index_finds_the_rows_of_small_and_large_groups() {
+    let (mut table, mut model) = (Table::new([Type::Number; 2].into(), 0), BTreeMap::<Row, i64>::new());
+    let (index, random) = (table.index(&[0, 1], Some([2, 2])), &mut fastrand::Rng::with_seed(1));
+    for _ in 0..2000 {
+        let (key, share) = (random.i64(0..5), random.f64());
+        let gone = Vec::from_iter(model.extract_if(.., |row, _| row[0] == key && random.f64() < share).map(|it| it.0));
+        let mut new = Vec::from_iter((0..random.usize(..60)).map(|_| [key, random.i64(-500..500)]));
+        new.retain(|&row| model.insert(row, 1).is_none());
+        add(&mut table, &gone, -1);
+        add(&mut table, &new, 1);
+        table.commit();
+        for key in 0..6 {
+            let (low, columns, mut found) = (random.i64(-600..500), columns(&[[key, 0]]), Vec::new());
+            let group = &table.find_groups(index, &borrow(&columns[..2]))[0];
+            table.search_interval(index, (split_words(key).into_iter(), group), [low, low + 300], &mut found);
+            let mut found = Vec::from_iter(found.into_iter().map(|id| row(&table, id)));
+            found.sort_unstable();
+            assert!(found.iter().eq(model.range([key, low]..=[key, low + 300]).map(|(row, _)| row)));
+        }
+    }
+}

@@ -28,7 +28,7 @@ use cutwater_store::{
 
 use self::{
     frame::{Frame, Mark},
-    searches::Scan,
+    searches::{IntervalScan, Scan},
 };
 use crate::{
     budget::{Meter, Metered, Size},
@@ -177,11 +177,7 @@ struct ChoicePoint {
 
 enum Remaining {
     Rows(Scan),
-    /// The rows that an interval index has listed for one binding, and then those of the bindings from `next` on.
-    Listed {
-        rows: Vec<RowId>,
-        next: usize,
-    },
+    Listed(IntervalScan),
     /// The numbers of each binding, from `next` on.
     Numbers {
         steps: Vec<Steps>,
@@ -301,7 +297,7 @@ impl<'a> Join<'a, '_> {
                 let scan = self.open(at).all(self.scratch.frame.bindings());
                 self.scan(at, scan)?
             }
-            Op::IntervalScan { .. } => self.scan_intervals(at, Vec::new(), 0)?,
+            Op::IntervalScan { .. } => self.scan_intervals(at, IntervalScan::default())?,
             Op::Endpoint { added, subtracted, result } => self.endpoint(added, subtracted, result),
             Op::ChoosePlan(choose_plan) => return self.choose_plan(choose_plan),
             Op::Present(search) => self.present(search),
@@ -337,7 +333,7 @@ impl<'a> Join<'a, '_> {
     fn resume(&mut self, at: usize, rest: Remaining) -> Metered<Option<usize>> {
         let holds = match rest {
             Remaining::Rows(scan) => self.scan(at, scan)?,
-            Remaining::Listed { rows, next } => self.scan_intervals(at, rows, next)?,
+            Remaining::Listed(scan) => self.scan_intervals(at, scan)?,
             Remaining::Numbers { steps, next } => self.enumerate(at, steps, next),
             Remaining::Symbols(next) => self.apply(at, next)?,
             Remaining::Branch(bindings) => {

@@ -51,6 +51,16 @@ pub(super) struct Scan {
     end: usize,
 }
 
+/// The same in an interval index.
+#[derive(Default)]
+pub(super) struct IntervalScan {
+    /// For each binding or for all alike, once it has begun.
+    groups: Buffer<Group>,
+    /// The rows that are left of the binding before `next`.
+    rows: Vec<RowId>,
+    next: usize,
+}
+
 impl Opened {
     /// The scan for all of so many bindings.
     pub fn all(self, bindings: usize) -> Scan {
@@ -194,19 +204,24 @@ impl Join<'_, '_> {
         self.extend(search, pattern, ids, parents)
     }
 
-    /// The same with an interval index: first the `rows` of the binding before `next`, and then those of the others.
-    pub(super) fn scan_intervals(&mut self, at: usize, mut rows: Vec<RowId>, mut next: usize) -> Metered<bool> {
+    /// The same with an interval index.
+    pub(super) fn scan_intervals(&mut self, at: usize, scan: IntervalScan) -> Metered<bool> {
+        let IntervalScan { mut groups, mut rows, mut next } = scan;
         let Op::IntervalScan { search, index, pattern } = self.code.ops[at] else { unreachable!("an interval") };
         let (key, &ends) = self.code.numbers(search.key).split_last_chunk::<2>().expect("an interval after the key");
         let (most, mut ids, mut parents, mut runs) = (self.batch_rows(), Buffer::new(), Buffer::new(), 0);
         let (table, frame) = self.table(search.source);
         key.iter().for_each(|&register| frame.load(register));
+        if groups.is_empty() {
+            groups = if key.is_empty() { Buffer::of(Group::EMPTY) } else { table.find_groups(index, &frame.read(key)) };
+        }
         ends.iter().for_each(|&register| frame.load_number(register));
         let is_done = |rows: &[RowId], next| rows.is_empty() && next == frame.bindings();
         while ids.len() < most && !is_done(&rows, next) {
             if rows.is_empty() {
                 let key = key.iter().map(|&register| word_at(frame.column(register), next));
-                runs += table.interval(index).search(key, ends.map(|end| frame.numbers(end).get(next)), &mut rows);
+                let (group, ends) = (&groups[next.min(groups.len() - 1)], ends.map(|end| frame.numbers(end).get(next)));
+                runs += table.search_interval(index, (key, group), ends, &mut rows);
                 next += 1;
             }
             let first = rows.len().saturating_sub(most - ids.len());
@@ -214,7 +229,7 @@ impl Join<'_, '_> {
             parents.resize(ids.len(), next as u32 - 1);
         }
         if !is_done(&rows, next) {
-            self.leave(at, Remaining::Listed { rows, next });
+            self.leave(at, Remaining::Listed(IntervalScan { groups, rows, next }));
         }
         self.meter.spend(SEEK_WORK * runs)?;
         self.extend(search, pattern, ids, parents)
