@@ -75,6 +75,8 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Middles, and forks and windows for queries](planner-cliffs.md)
 - [Storms: overlap the hops, and spread the reading](storms.md)
 - [Wide storms: one queue of turns, and who gets the cores](wide-storms.md)
+- [Guards read their views in place](views-in-place.md)
+- [An interval index reads its small groups](small-groups-of-intervals.md)
 - [Standby copies wait for an idle host](deferring-standbys.md)
 - [A tenant stages large views ahead of the others](staging-ahead.md)
 - [A large step writes in parallel, to tables that are not partitioned](parallel-writes.md)

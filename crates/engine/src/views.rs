@@ -46,6 +46,9 @@ pub trait Catalog {
         meter: &mut Meter,
     ) -> Metered<IndexId>;
 
+    /// An index on one column of a view, for an atom that reads it [in place](crate::planner::InPlace). It counts against nothing.
+    fn free_index(&mut self, table: TableId, column: usize, meter: &mut Meter) -> Metered<IndexId>;
+
     /// The path along which reads by the words at these offsets are recorded.
     fn path(&mut self, table: TableId, offsets: &[u32], meter: &mut Meter) -> Metered<PathId>;
 }

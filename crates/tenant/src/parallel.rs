@@ -193,7 +193,8 @@ impl Tenant {
         plan: (&Routes, Parallelism),
         (headroom, answer_room): (&mut Size, &mut i64),
     ) -> Ran<(Diffs, i64)> {
-        let meter = &mut Meter::new(clamp_amount(self.step_work()), *headroom).until(&member.query.patience);
+        let work = self.step_work().saturating_add(member.query.spare_work(&self.views));
+        let meter = &mut Meter::new(clamp_amount(work), *headroom).until(&member.query.patience);
         let mut ran = self.run_shared(member, plan, meter, |query, run| {
             let Run { context, scratch, meter, shared, .. } = run;
             query.derived.run(Uncounted::Changes, Run { context, scratch, meter, reader: None, shared })?;

@@ -5,12 +5,12 @@ use std::{collections::BTreeSet, sync::Arc};
 use cutwater_datalog::shape::{Instance, Literals, SharedPlan};
 use cutwater_engine::{
     Patience,
-    budget::{BYTES_PER_WORK, Limit, MAX_ROW_BYTES, Meter, Metered, Size},
+    budget::{BYTES_PER_WORK, Budget, Limit, MAX_ROW_BYTES, Meter, Metered, Size},
     eval::{
         Derived,
         store::{TableId, Uncounted},
     },
-    planner::{self, Inputs, rewrite::rewrite_within},
+    planner::{self, InPlace, Inputs, rewrite::rewrite_within},
 };
 use cutwater_plan::{Plan, QueryId, RelationId};
 use cutwater_rows::{Changes, ChangesBuilder, WATCH_CHUNK_BYTES};
@@ -126,6 +126,8 @@ pub(crate) struct Query {
     pub patience: Option<Patience>,
     /// The factor on the work of each step of its joins, set by the table whose rows cost most.
     pub weight: i64,
+    /// See [`InPlace::row_work`].
+    row_work: u32,
     /// What it needed when it was last measured.
     pub size: Size,
     /// The size of the encoded answer.
@@ -144,6 +146,7 @@ impl Query {
     ) -> Metered<Query> {
         let Registration { rules, views: of_inputs, rebuild, patience, .. } = registration;
         let public = registration.public_inputs(&plan, views);
+        let in_place = &InPlace::of(&plan, &public);
         let template = rules.instance().map(|instance| &instance.template);
         let shared = template
             .zip(common)
@@ -152,7 +155,8 @@ impl Query {
             shared.as_ref().map_or((&plan, &[][..]), |(shared, ..)| (&shared.plan, &shared.parameters));
 
         let (mut refs, parameters) = (PathRefs::default(), &Vec::from_iter(parameters.iter().map(|it| it.relation)));
-        let inputs = Inputs::Query { views: &mut QueryCatalog { views, refs: &mut refs }, of_inputs, parameters };
+        let inputs =
+            Inputs::Query { views: &mut QueryCatalog { views, refs: &mut refs }, of_inputs, parameters, in_place };
         let mut derived = match planner::compile(plan, inputs, symbols, meter) {
             Ok(derived) => derived,
             Err(limit) => {
@@ -175,6 +179,7 @@ impl Query {
             weight: derived.store.tables.iter().map(weight).fold(1, usize::max) as i64,
             derived,
             refs,
+            row_work: in_place.row_work(),
             uncounted: Uncounted::All,
             rebuild: *rebuild,
             patience: patience.clone().filter(|_| group.is_none()),
@@ -183,6 +188,12 @@ impl Query {
             answer_bytes: 0,
             answer: answer.0 as TableId,
         })
+    }
+
+    /// The work that a run may do beside its quota, as it reads views in place. That is never more than a default quota.
+    pub fn spare_work(&self, views: &Views) -> u64 {
+        let tables = self.views.iter().take_while(|_| self.row_work > 0).filter_map(|&view| views.own_table(view));
+        (tables.map(Table::held).sum::<usize>() as u64).saturating_mul(self.row_work.into()).min(Budget::default().work)
     }
 
     /// Its own id, or those of its members.

@@ -168,7 +168,7 @@ impl Tenant {
     fn try_run(&mut self, query: &mut Query, slot: QuerySlot, commit: &mut Commit) -> Result<Metered, Interrupted> {
         let patience = query.patience.clone();
         let work = match query.rebuild {
-            None => self.step_work(),
+            None => self.step_work().saturating_add(query.spare_work(&self.views)),
             Some(Rebuild { is_long: false, .. }) => self.budget.work,
             Some(rebuild) => self.long_work(rebuild),
         };

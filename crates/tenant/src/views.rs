@@ -40,6 +40,8 @@ pub(crate) enum Purpose {
     Read,
     /// It has an index on its key. With columns, that is an interval index.
     Index(Option<IntervalColumns>),
+    /// It has an index on its key of one column, in place of a summary. The two kinds of path may share an index.
+    FreeIndex,
     /// It keeps a summary, and has no key.
     Summary,
 }
@@ -50,7 +52,7 @@ impl Purpose {
         match self {
             Purpose::Index(Some(_)) => INTERVAL_INDEX_WEIGHT,
             Purpose::Index(None) => 1,
-            Purpose::Read | Purpose::Summary => 0,
+            Purpose::Read | Purpose::FreeIndex | Purpose::Summary => 0,
         }
     }
 }
@@ -213,7 +215,8 @@ impl Views {
             let is_last = |key: &Columns| cache.last_index().is_some_and(|last| Arc::ptr_eq(key, last));
             return paths_into(&self.paths, view).iter().filter(|(_, key)| is_last(key)).map(|&(id, _)| id).collect();
         }
-        let paths = self.paths().filter(|(_, path)| Some(path.table) == self.table_of(view));
+        let paths =
+            self.paths().filter(|(_, path)| Some(path.table) == self.table_of(view) && path.purpose.indexes() > 0);
         Vec::from_iter(paths.max_by_key(|(_, path)| path.index).map(|(id, _)| id))
     }
 
@@ -420,7 +423,9 @@ impl Views {
             slot.as_mut().expect("a path in use").refs -= 1;
             let Some(AccessPath { table, index, .. }) = slot.take_if(|path| path.refs == 0) else { continue };
             if let Some(index) = index {
-                self.store.tables[table as usize].drop_index(index);
+                if self.paths().all(|(_, path)| (path.table, path.index) != (table, Some(index))) {
+                    self.store.tables[table as usize].drop_index(index);
+                }
                 self.set_surcharge(table, self.indexes_of(table));
             }
             if self.paths().all(|(_, path)| path.table != table) {
@@ -472,6 +477,9 @@ impl Views {
             meter.grow(Size::of_bytes(rows * (surcharge(indexes + purpose.indexes()) - surcharge(indexes))))?;
             self.set_surcharge(id, indexes + purpose.indexes());
             index = Some(self.store.tables[id as usize].index(offsets, ends));
+        } else if purpose == Purpose::FreeIndex {
+            meter.spend(rows * COUNT_WORK)?;
+            index = Some(self.store.tables[id as usize].index(offsets, None));
         }
         let symbols = self.store.tables[id as usize].symbol_offsets();
         let is_symbol = offsets.iter().map(|offset| symbols.contains(offset)).collect();
@@ -518,6 +526,12 @@ impl Catalog for QueryCatalog<'_> {
         meter: &mut Meter,
     ) -> Metered<IndexId> {
         let path = self.views.acquire_path(table, offsets, Purpose::Index(ends), self.refs, meter)?;
+        Ok(self.views.path(path).index.expect("the path of an index"))
+    }
+
+    fn free_index(&mut self, table: TableId, column: usize, meter: &mut Meter) -> Metered<IndexId> {
+        let offsets = Vec::from_iter(self.views.tables()[table as usize].offsets(column));
+        let path = self.views.acquire_path(table, &offsets, Purpose::FreeIndex, self.refs, meter)?;
         Ok(self.views.path(path).index.expect("the path of an index"))
     }
 

@@ -2,9 +2,10 @@
 //!
 //! `rewrite` first adds intermediate relations to the plan. Each rule then gets one `order` for running from scratch,
 //! from which its `stages` follow, and from those the `sequence` of each join. `interval` finds the searches that an
-//! interval index can serve. `writer` emits the code, and `explain` describes it in text.
+//! interval index can serve, and `in_place` the views that need no projection. `writer` emits the code, and `explain` describes it in text.
 
 mod explain;
+mod in_place;
 mod interval;
 mod order;
 pub mod rewrite;
@@ -38,7 +39,7 @@ use crate::{
     views::Catalog,
 };
 
-pub use self::explain::explain;
+pub use self::{explain::explain, in_place::InPlace};
 
 /// How many values the registers of a join may hold for a batch. That memory is charged to nobody.
 const FRAME_VALUES: usize = 1 << 16;
@@ -57,6 +58,8 @@ pub enum Inputs<'a> {
         of_inputs: &'a [usize],
         /// If it is shared by the queries of one shape, its relations of parameters.
         parameters: &'a [RelationId],
+        /// The projections that it does without.
+        in_place: &'a InPlace,
     },
 }
 
@@ -188,6 +191,8 @@ struct AtomSource<'a> {
     terms: Vec<&'a Term>,
     /// The trigger for its changes.
     trigger: u32,
+    /// Whether it is a view that is read [`InPlace`].
+    is_in_place: bool,
 }
 
 impl<'a, 'i> Planner<'a, 'i> {
@@ -290,7 +295,12 @@ impl<'a, 'i> Planner<'a, 'i> {
 
     /// Whether a positive atom is worth a projection. If it joins with nothing, the rule's head does as well.
     fn projects(&self, rule: &plan::Rule, atom: &Atom) -> bool {
-        self.is_loaded_in_part(atom.relation) || rule.body.iter().filter_map(Literal::atom).count() > 1
+        let is_spared = self.is_in_place(atom) && fold_over_same_groups(rule, atom).is_none();
+        self.is_loaded_in_part(atom.relation) || !is_spared && rule.body.iter().filter_map(Literal::atom).count() > 1
+    }
+
+    fn is_in_place(&self, atom: &Atom) -> bool {
+        matches!(self.inputs, Inputs::Query { in_place, .. } if in_place.has(atom))
     }
 
     /// Whether a relation is a program's input that no table holds for the sake of all its columns.
@@ -336,7 +346,8 @@ impl<'a, 'i> Planner<'a, 'i> {
             let recursive = body.info.origins[at] == Some(Origin::Recursive);
             let (source, columns) = self.source(rule, &rule.body[at], atom, recursive)?;
             let terms = columns.iter().map(|&column| &atom.terms[column]).collect();
-            body.sources[at] = Some(AtomSource { source, recursive, terms, trigger });
+            let is_in_place = columns.len() == atom.terms.len() && self.is_in_place(atom);
+            body.sources[at] = Some(AtomSource { source, recursive, terms, trigger, is_in_place });
         }
 
         let ops = JoinWriter::write(self, &body, None, &forward)?;

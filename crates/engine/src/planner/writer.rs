@@ -141,7 +141,7 @@ impl<'l, 'a, 'i> JoinWriter<'l, 'a, 'i> {
     }
 
     fn search_by_key(&mut self, at: usize, role: AtomRole) -> Metered {
-        let &AtomSource { source, ref terms, .. } = self.atom_source(at);
+        let &AtomSource { source, ref terms, is_in_place, .. } = self.atom_source(at);
         let is_first = self.registers.iter().all(Option::is_none);
         let mut words = self.words(source, terms);
         let is_whole = words.known.len() == self.table(source).width();
@@ -151,7 +151,14 @@ impl<'l, 'a, 'i> JoinWriter<'l, 'a, 'i> {
         }
 
         let search = Search { source, role, key: self.registers_of(&words.known) };
-        let index = self.index(source, &offsets(&words.known), None)?;
+        let (key, table) = (offsets(&words.known), self.table(source));
+        let column = (0..terms.len()).find(|&column| is_in_place && table.offsets(column).eq(key.iter().copied()));
+        let index = match (column, source, &mut self.planner.inputs) {
+            (Some(column), Source::View(table), Inputs::Query { views, .. }) => {
+                Some(views.free_index(table, column, self.planner.meter)?)
+            }
+            _ => self.index(source, &key, None)?,
+        };
         match &self.body.info.rule.body[at] {
             Literal::Aggregate(aggregate) => {
                 let result = self.temporary();
