@@ -106,7 +106,8 @@ impl IntervalIndex {
         for (&id, group) in gone.iter().zip(&*self.groups_of(records, &gone)) {
             let members = self.groups.members(group);
             if members.len() <= SMALL_ROWS / 2 && self.sorted.remove(&self.key_of(records, id)) {
-                members.to_vec().into_iter().for_each(|id| self.unsort(records, id));
+                let entries = Vec::from_iter(members.iter().map(|&id| self.entry(records, id)));
+                entries.iter().for_each(|entry| _ = self.entries.remove(entry));
             }
         }
     }
