@@ -748,5 +748,6 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 641: messages in a backup](bug-641-messages-in-a-backup.md)
 - [Bug 700: killed nodes kept `up` from starting](bug-700-killed-nodes-kept-up-from-starting.md)
 - [Bug 721: a preview forgot a gap that had ended](bug-721-a-preview-forgot-a-gap-that-had-ended.md)
+- [Bug 722: a query that had waited first seemed to have grown most](bug-722-a-query-that-waited-first-seemed-to-have-grown.md)
 
 Unsteady tests, and their causes: [of the servers](unsteady-tests-of-the-servers.md), and [of the readers](unsteady-tests-of-the-readers.md).

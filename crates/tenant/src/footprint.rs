@@ -23,10 +23,11 @@ const ROW_BYTES: usize = 96;
 pub(crate) struct Footprints(BTreeMap<QueryId, Need>);
 
 impl Footprints {
-    /// This reads every derived row.
+    /// This reads every derived row. A query that is suspended has what it had when it left, so that is not its growth once it is back.
     pub fn of(tenant: &Tenant) -> Footprints {
+        let suspended = tenant.suspended.iter().filter_map(|(&id, then)| Some((id, *then.0.get(&id)?)));
         let queries = tenant.slots.iter().flatten();
-        Footprints(queries.flat_map(|query| footprints(query, &tenant.context.symbols)).collect())
+        Footprints(suspended.chain(queries.flat_map(|query| footprints(query, &tenant.context.symbols))).collect())
     }
 
     /// By how much each query has grown since it had these.

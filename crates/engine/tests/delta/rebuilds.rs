@@ -132,6 +132,21 @@ fn a_rebuild_ends_the_query_that_has_grown_and_a_copy_that_cannot_tell_ends_none
     }
 }
 
+#[test]
+fn what_a_query_had_before_an_earlier_gap_is_not_its_growth() {
+    let rules = ["answer(b) :- step(0, b).", "answer(b) :- step(1, b), b >= 0."];
+    let rows = |key, all: std::ops::Range<u64>| all.map(move |b| format!("+{key},{b}"));
+    let mut tenant = Tenant::new(Budget { rows: 100, ..Budget::default() });
+    (0..).zip(rules).for_each(|(id, rules)| add(&mut tenant, id, "b: number", rules));
+    write(&mut tenant, STEP, rows(0, 0..50).chain(rows(1, 0..10)));
+    for id in 0..2 {
+        tenant.suspend([QueryId(id)]);
+        commit(&mut tenant);
+    }
+    (0..).zip(rules).for_each(|(id, rules)| restore(&mut tenant, id, ("b: number", rules), Basis::Merged));
+    assert_eq!(write(&mut tenant, STEP, rows(0, 50..55).chain(rows(1, 10..50)))[1], "1: Rows(100)");
+}
+
 /// Each row of `step` takes most of a budget, so a few hundred take far more than their pairs allow.
 const DEAR: (&str, &str) = ("a: number", "answer(a) :- step(a, b), x = range(b, 9000), x * (x + a) = b.");
 

@@ -25,7 +25,8 @@ impl TenantPreview<'_> {
     ) -> Option<(Tenant, Vec<(QueryId, Outcome)>)> {
         let mut tenant = self.load_others(waiting).await;
         for &last in BTreeSet::from_iter(self.queries.keys().filter_map(|id| waiting.last_cuts.get(id))) {
-            tenant.adopt_suspended(&mut self.suspended_after(last, waiting).await?);
+            let mut then = self.suspended_after(last, waiting, &mut tenant).await?;
+            tenant.adopt_suspended(&mut then);
         }
         let hopeless = BTreeSet::from_iter(alone.iter().filter(|it| !lacks_room(it)).map(|(id, _)| id));
         for &id in self.queries.keys().filter(|id| waiting.answers.contains_key(id) && !hopeless.contains(id)) {
@@ -41,7 +42,8 @@ impl TenantPreview<'_> {
     }
 
     /// An engine with the queries that had answers at the `last` cut before a gap, which has suspended those that then began to wait.
-    async fn suspended_after(&self, last: Cut, waiting: &Waiting) -> Option<Tenant> {
+    /// It takes over those that the `earlier` engine has suspended.
+    async fn suspended_after(&self, last: Cut, waiting: &Waiting, earlier: &mut Tenant) -> Option<Tenant> {
         let had_answer = |id| !waiting.answers.contains_key(id) || waiting.last_cuts.get(id) >= Some(&last);
         let mut queries = Vec::from_iter(self.queries.iter().filter(|it| had_answer(it.0)).map(|(_, &it)| it.clone()));
         gaps::take_unanswered(self.cluster, &mut queries, last).await.ok()?;
@@ -53,6 +55,7 @@ impl TenantPreview<'_> {
         then.queries.keys().for_each(|&id| then.start(&mut tenant, id, Some(Basis::Passed)));
         then.stage(&mut tenant, BEFORE, &[&views.rows]);
         then.commit(&mut tenant, then.first_fuel()).await;
+        tenant.adopt_suspended(earlier);
         tenant.suspend(then.queries.into_keys().filter(|id| waiting.last_cuts.get(id) == Some(&last)));
         Some(tenant)
     }
