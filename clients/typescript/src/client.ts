@@ -7,6 +7,7 @@ import {
   type Cut,
   type Explanation,
   type LatestWrite,
+  type Page,
   type Positions,
   readAtCut,
   readEvent,
@@ -14,6 +15,7 @@ import {
   type Row,
   type Subscription,
   type Supposed,
+  type Value,
   type Waiting,
   type WatchEvent,
 } from "./documents.js";
@@ -60,6 +62,17 @@ export interface SnapshotOptions extends CallOptions {
   partial?: boolean;
 }
 
+export interface ReadOptions extends Omit<SnapshotOptions, "partial"> {
+  /** A value for each parameter of the query. */
+  args?: Readonly<Record<string, Value>> | undefined;
+  /** Names of columns, with `-` before one that descends. */
+  order?: readonly string[] | undefined;
+  /** At most so many rows. */
+  limit?: number | undefined;
+  /** The `next` of the page before. */
+  page?: string | undefined;
+}
+
 export interface WatchOptions extends SnapshotOptions {
   /** A cursor or `ACKED`, for the diffs since. After `ACKED`, a snapshot comes in place of a merged diff. */
   after?: string | undefined;
@@ -70,8 +83,10 @@ export interface WatchOptions extends SnapshotOptions {
 }
 
 export interface AskOptions extends CallOptions {
-  /** The cut to ask about. The default is the latest. */
+  /** The cut to ask about. The default is one with every acknowledged write. */
   cursor?: string | undefined;
+  /** Takes the latest cut, whichever writes it lacks. */
+  stale?: boolean | undefined;
 }
 
 export interface SubscriptionOptions extends CallOptions {
@@ -168,7 +183,7 @@ export class Client {
     await this.#change({ method: "DELETE", path, signal }).catch(ignore("unknown_query"));
   }
 
-  /** A query's answer. It is no older than any that was served before. */
+  /** A query's answer. It reflects every acknowledged write, unless `atLeast` or `stale` asks for less. */
   async answer(name: string, options: SnapshotOptions = {}): Promise<Answer> {
     const parameters = { ...this.#snapshotParameters(options), ...(options.partial && PARTIAL) };
     const path = `queries/${segment(name)}/answer?${new URLSearchParams(parameters)}`;
@@ -180,14 +195,40 @@ export class Client {
     }
   }
 
+  /** A query's rows for the `args` of its parameters, in order, and as fresh as an `answer`. */
+  async read(name: string, options: ReadOptions = {}): Promise<Page> {
+    const { args = {}, order, limit, page, stale, atLeast, signal } = options;
+    const history = (atLeast && (options.history || this.historyOf(atLeast))) || undefined;
+    const values = Object.entries(args).map(([key, value]) => `${JSON.stringify(key)}:${stringifyValue(value)}`);
+    const rest = JSON.stringify({ args: {}, order, limit, page, stale, at_least: atLeast, history });
+    const body = { type: "application/json", text: rest.replace("{}", () => `{${values.join()}}`) };
+    const path = `queries/${segment(name)}/read`;
+    try {
+      return this.#read(await this.#gateways.send({ method: "POST", path, body, signal }));
+    } catch (error) {
+      this.#gateways.sightings.noteFailure(atLeast ?? {}, error);
+      throw error;
+    }
+  }
+
+  /** Each page of a `read`, of 1,000 rows by default. A row that stays throughout is in exactly one. */
+  async *pages(name: string, options: ReadOptions = {}): AsyncGenerator<Page, void, undefined> {
+    let page = options.page;
+    do {
+      const found = await this.read(name, { ...options, limit: options.limit ?? 1000, page });
+      yield found;
+      page = found.next ?? undefined;
+    } while (page !== undefined);
+  }
+
   /** The history of positions that this program has been given, to be stored with them or handed to another process. */
   historyOf(positions: Positions): string {
     return this.#gateways.sightings.historyOf(positions);
   }
 
   /** The answer of a query that is not registered. */
-  async ask(rules: string, { signal, cursor }: AskOptions = {}): Promise<Answer> {
-    return this.#ask(JSON.stringify({ rules, cursor }), signal);
+  async ask(rules: string, { signal, cursor, stale }: AskOptions = {}): Promise<Answer> {
+    return this.#ask(JSON.stringify({ rules, cursor, stale }), signal);
   }
 
   /** The diff that each query would get from a transaction for each of some sources. It is for the operator, and writes nothing. */
@@ -196,7 +237,7 @@ export class Client {
       ([source, transaction]) => `${JSON.stringify(source)}:{${encode(transaction, this.#gateways.sightings).changes}}`,
     );
     const cursor = JSON.stringify(options.cursor ?? null);
-    return this.#ask(`{"suppose":{${members.join()}},"cursor":${cursor}}`, options.signal);
+    return this.#ask(`{"suppose":{${members.join()}},"cursor":${cursor},"stale":${!!options.stale}}`, options.signal);
   }
 
   async #ask<Document extends Cut>(text: string, signal: AbortSignal | undefined): Promise<Document> {

@@ -38,6 +38,12 @@ export interface Answer extends Cut {
   readonly rows: readonly Row[];
 }
 
+/** Some rows of a query at one cut, in order. */
+export interface Page extends Answer {
+  /** The `page` that has the following rows, if there are any. */
+  readonly next: string | null;
+}
+
 /** What one cut did to one answer. It inserts only absent rows, and deletes only present ones. */
 export interface Change {
   readonly insert: readonly Row[];

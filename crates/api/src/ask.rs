@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{BrokenQuery, Change, Changes, CutInfo, RelationRows, Row};
+use crate::{BrokenQuery, Change, Changes, CutInfo, Positions, RelationRows, Row};
 
 /// A question. It has either `rules` or `suppose`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -18,9 +18,19 @@ pub struct Ask<Transactions = BTreeMap<String, Changes>> {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<BTreeMap<String, Changes>>)]
     pub suppose: Option<Transactions>,
-    /// The cut to ask about. The default is the latest.
+    /// The cut to ask about. The default is one with every write that has been acknowledged.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cursor: Option<String>,
+    /// In place of that, positions that the cut must include. It waits up to 30 s for them.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, u64>)]
+    pub at_least: Positions,
+    /// What came with those positions. One that a restore has undone is refused.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub history: Option<String>,
+    /// Whether the latest cut will do, whichever writes it lacks.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stale: bool,
 }
 
 /// The answer to a question.

@@ -16,11 +16,13 @@ pub enum ErrorCode {
     BadBody,
     /// A query's text has errors.
     BadQuery,
+    /// An argument of a read is missing, unknown or of the wrong type.
+    BadArgument,
     /// The row to explain does not fit its relation's columns.
     BadRow,
     /// A network has errors, or cannot follow the present one.
     BadNetwork,
-    /// The string is no cursor.
+    /// The string is no cursor, or no `next` of this read.
     BadCursor,
     /// The token is missing, malformed or forged.
     BadToken,
@@ -76,6 +78,8 @@ pub enum ErrorCode {
     ProgramFailed,
     /// With `partial=ok`: the query does not keep tenants apart.
     MixesTenants,
+    /// The query has parameters, so it can only be read.
+    HasParameters,
     /// The query was deleted while it was watched.
     QueryDeleted,
     /// The queries do not all have the same acknowledged cursor.
@@ -98,7 +102,7 @@ pub enum ErrorCode {
     TooManyRequests,
     /// The token's subject has as many connections to this gateway as it may have.
     TooManyConnections,
-    /// Evaluating from scratch, to explain a row, show a relation or preview a network, takes more than a quota or a limit allows.
+    /// Evaluating from scratch, to read a query, explain a row, show a relation or preview a network, takes more than a quota or a limit allows.
     TooMuchWork,
     /// The positions in `follows` or `at_least` were not reached in time.
     NotReached,

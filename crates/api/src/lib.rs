@@ -11,6 +11,7 @@ mod inside;
 mod meta;
 pub mod programs;
 mod queries;
+mod read;
 mod revisions;
 mod row;
 mod sources;
@@ -27,6 +28,7 @@ pub use queries::{
     Acknowledgement, Answer, Behind, Cause, Change, CutInfo, Event, EventKind, NameVersion, Query, QueryWarnings,
     Waiting,
 };
+pub use read::{Page, Read};
 pub use revisions::{
     AnswerPreview, Apply, BrokenQuery, DroppedFacts, NetworkText, Networks, Preview, Rollout, RolloutState,
 };

@@ -77,7 +77,7 @@ pub struct Answer {
     /// The cut at which it holds.
     #[serde(flatten)]
     pub cut_info: CutInfo,
-    /// In no particular order.
+    /// In no particular order, unless they are a page.
     #[schema(value_type = Vec<schema::Row>)]
     pub rows: Vec<Row>,
 }

@@ -65,6 +65,7 @@ enum Command {
     Feed(remote::Feed),
     Query(remote::Query),
     Answer(remote::Answer),
+    Read(remote::ReadPage),
     Watch(remote::Watch),
     Subscription(remote::Subscription),
     Sink(remote::Sink),
@@ -112,6 +113,7 @@ impl Command {
                 | Token(_)
                 | Query(_)
                 | Answer(_)
+                | Read(_)
                 | Watch(_)
                 | Subscription(_)
                 | Why(_)
@@ -137,6 +139,7 @@ impl Command {
             Command::Feed(feed) => feed.run(),
             Command::Query(query) => query.run(),
             Command::Answer(answer) => answer.run(),
+            Command::Read(read) => read.run(),
             Command::Watch(watch) => watch.run(),
             Command::Subscription(subscription) => subscription.run(),
             Command::Sink(sink) => sink.run(),

@@ -11,6 +11,7 @@ mod history;
 mod pipeline;
 mod producer;
 mod queries;
+mod read;
 mod revisions;
 mod sse;
 mod subscriptions;
@@ -32,8 +33,8 @@ use cutwater_api::{
     programs::Profile, status::Relation,
 };
 pub use cutwater_api::{
-    Answer, Behind, Cause, Change, Changes, CutInfo, ErrorCode, Event, EventKind, Explanation, Meta, Positions,
-    Problem, Query, QueryChange, RelationRows, Row, RuleError, Step, StepKind, Subject, Supposed, TenantQuery,
+    Answer, Behind, Cause, Change, Changes, CutInfo, ErrorCode, Event, EventKind, Explanation, Meta, Page, Positions,
+    Problem, Query, QueryChange, Read, RelationRows, Row, RuleError, Step, StepKind, Subject, Supposed, TenantQuery,
     Transaction, Waiting, Why,
     subscriptions::{Queries, Release, Subscription, SubscriptionDefinition, SubscriptionState, Wildcard},
 };
@@ -325,7 +326,7 @@ impl Client {
         Producer::start(self, source.to_owned())
     }
 
-    /// A query's answer at some cut that includes `at_least`.
+    /// A query's answer at some cut that includes `at_least`, or without any, every acknowledged write.
     pub fn answer(&self, name: &str, at_least: &Positions) -> Result<Answer, Error> {
         let path = ["queries", name, "answer"];
         let parameters = self.snapshot_parameters(at_least);

@@ -36,12 +36,20 @@ pub fn compile_query<'v>(text: &str, views: &dyn Fn(&str) -> Option<&'v [plan::C
 
 /// The columns of the answer of a query that once compiled. They are as it declares them, whatever has become of its views.
 pub fn query_columns(text: &str) -> Vec<plan::Column> {
+    declared(text).filter(|relation| relation.output).flat_map(|output| output.columns).collect()
+}
+
+/// The same for its parameters.
+pub fn query_parameters(text: &str) -> Vec<plan::Column> {
+    declared(text).filter(|relation| relation.name == plan::goals::ARGUMENTS).flat_map(|it| it.columns).collect()
+}
+
+fn declared(query: &str) -> impl Iterator<Item = plan::Relation> + use<> {
     let report = &mut Report::default();
-    let files = [File::new("query", text)];
+    let files = [File::new("query", query)];
     let mut text = syntax::parse(&files, &limits::QUERY, report);
     text.rules.clear();
-    let relations = check::check(&text, Role::Query(&|_| None), Ranges::Whole, report).relations;
-    relations.into_iter().filter(|relation| relation.output).flat_map(|output| output.columns).collect()
+    check::check(&text, Role::Query(&|_| None), Ranges::Whole, report).relations.into_iter()
 }
 
 /// With how many columns a query reads each relation. It only parses the text.

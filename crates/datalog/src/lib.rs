@@ -17,6 +17,7 @@ mod lints;
 mod lower;
 pub mod origin;
 mod overflow_error;
+mod parameters;
 mod problem;
 pub mod provenance;
 pub mod query_tenancy;
@@ -29,8 +30,10 @@ mod syntax;
 pub mod transfer;
 
 pub use compile::{
-    compile, compile_query, compile_standalone, query_arities, query_columns, query_warnings, schema, warnings,
+    compile, compile_query, compile_standalone, query_arities, query_columns, query_parameters, query_warnings, schema,
+    warnings,
 };
 pub use diagnostic::{Diagnostic, Diagnostics, File};
 pub use limits::{MAX_COLUMNS, MAX_QUERY_BYTES};
+pub use parameters::{has_parameters, scan_warning};
 pub use reads_time::may_read_time;

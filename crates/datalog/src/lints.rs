@@ -35,6 +35,12 @@ pub(crate) fn arities(text: &Text<'_>) -> BTreeMap<String, usize> {
     atoms.map(|atom| (atom.relation.text.to_owned(), atom.arguments.len())).collect()
 }
 
+/// Where a rule first has each of some variables.
+pub(crate) fn first_uses<'n>(rule: &Rule<'_>, names: impl Iterator<Item = &'n str>) -> Vec<Option<Span>> {
+    let variables = Uses::of(rule).variables;
+    names.map(|name| variables.get(name).map(|spans| spans[0])).collect()
+}
+
 /// Where a rule has each variable, the atoms of its body, and the arguments of its `cidr_contains`.
 #[derive(Default)]
 struct Uses<'r> {

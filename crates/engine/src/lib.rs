@@ -12,7 +12,7 @@
 //! - `division` gives each worker of a program a plan of its own.
 
 pub mod budget;
-mod cost;
+pub mod cost;
 mod division;
 pub mod eval;
 pub mod planner;

@@ -13,6 +13,7 @@
 
 mod cursor;
 mod http;
+mod page_token;
 mod quota_counter;
 mod refusal;
 mod role;
@@ -20,10 +21,11 @@ mod token;
 
 pub use cursor::Cursor;
 pub use http::{AuditFile, IdentityProvider, Options, Tls, Witness, openapi, serve};
+pub use page_token::PageToken;
 pub use quota_counter::QuotaShare;
 pub use refusal::Refusal;
 pub use role::{
-    EventHeader, Examine, Gateway, QueryChange, Reading, RedirectPolicy, Replay, Reply, Request, RequestId,
+    EventHeader, Examine, Gateway, QueryChange, QueryRead, Reading, RedirectPolicy, Replay, Reply, Request, RequestId,
     TenantBehind, Watch, WatchStart,
 };
 pub use token::{Issuer, Token};

@@ -334,6 +334,13 @@ pub struct DiffReader {
     size: usize,
 }
 
+/// One without entries.
+impl Default for DiffReader {
+    fn default() -> Self {
+        DiffReader { query: QueryId(0), span: None, runs: Vec::new(), tail: Vec::new(), size: 0 }
+    }
+}
+
 impl DiffReader {
     /// About how many bytes they have, as plain rows. With 0, there are none.
     pub fn size(&self) -> usize {

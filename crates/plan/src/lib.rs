@@ -5,6 +5,7 @@
 pub mod cidr;
 pub mod clock;
 mod explain;
+pub mod goals;
 mod plan;
 pub mod preserved;
 pub mod profile;

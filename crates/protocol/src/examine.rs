@@ -126,6 +126,8 @@ pub enum Failure {
     UnknownQuery(String),
     /// The query has failed.
     QueryFailed(String),
+    /// The query of this name has parameters.
+    HasParameters(String),
     /// There is no such source, program or relation.
     UnknownRelation(String),
     /// The row does not fit its relation's columns.

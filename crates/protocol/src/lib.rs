@@ -28,6 +28,7 @@ mod lineage;
 pub mod log;
 mod offer;
 pub mod ping;
+pub mod read;
 pub mod report;
 mod time;
 mod waiting;

@@ -25,7 +25,10 @@ use cutwater_rows::{Changes, Sign};
 use cutwater_topology::RevisionId;
 use serde::{Deserialize, Serialize};
 
-use crate::{BehindFrom, BranchId, Cut, CutRange, Epoch, Partial, QueryId};
+use crate::{
+    BehindFrom, BranchId, Cut, CutRange, Epoch, Partial, QueryId,
+    read::{Read, ReadRefusal},
+};
 
 /// How often an evaluator sends a heartbeat.
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
@@ -90,6 +93,9 @@ pub struct Subscription {
     pub span: Option<Box<Span>>,
     /// Only for a watch that goes on within the gaps of single tenants.
     pub partial: Option<Box<Partial>>,
+    /// Only for an answer of one query, which then has these rows, in their order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub read: Option<Box<Read>>,
 }
 
 /// The cuts for which a named subscription has the same queries. Its stream is one watch for each span, one after another.
@@ -156,6 +162,8 @@ pub enum Reply {
     Held(WatchId, CutRange, u64),
     /// Between the events of a partial watch.
     Behind(WatchId, Box<BehindFrom>),
+    /// Ahead of the rows of a read: more follow them, after this place in their order.
+    NextPage(WatchId, Bytes),
 }
 
 /// For each watch of a link, a cut at which its queries have answers, and up to which all its events have been sent. Or else
@@ -307,4 +315,6 @@ pub enum EndReason {
     Mixes(usize, String),
     /// As [`EndReason::Reached`], for a span that ends early, where the diffs of a failed query do.
     CutShort(Cut),
+    /// Its read is refused.
+    Refused(ReadRefusal),
 }

@@ -4,11 +4,18 @@
 
 use std::sync::Arc;
 
-use cutwater_protocol::{Cut, QueryId, watch::WatchId};
+use cutwater_protocol::{
+    Cut, QueryId,
+    read::{Read, ReadRefusal},
+    watch::WatchId,
+};
 use cutwater_rows::{Changes, Sign};
 use cutwater_topology::ViewId;
 
-use crate::{tenant::Combination, tenant_id::TenantId};
+use crate::{
+    tenant::{Combination, Page},
+    tenant_id::TenantId,
+};
 
 /// Identifies a watch among those of all gateways.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -34,6 +41,8 @@ pub(crate) enum ReadRequest {
     Latest(Arc<[QueryId]>),
     /// These answers as of the requested cut, or of the start of their history if that is later.
     AsOf(Arc<[QueryId]>),
+    /// Some rows of this one query, at the tenant's cut.
+    Page(Arc<[QueryId]>, Arc<Read>),
     /// A combination for each of some queries. If the history no longer has what one needs, only the notice that the cut has been reached.
     Combined(Arc<[QueryId]>, Vec<Combination>),
 }
@@ -44,6 +53,7 @@ impl ReadRequest {
             ReadRequest::Progress(queries)
             | ReadRequest::Latest(queries)
             | ReadRequest::AsOf(queries)
+            | ReadRequest::Page(queries, _)
             | ReadRequest::Combined(queries, _) => queries,
         }
     }
@@ -75,6 +85,10 @@ pub(crate) enum TenantEvent {
     CutReached(WatchKey),
     /// A watch's read has to wait for a gap to end.
     ReadSuspended(WatchKey),
+    /// A [`ReadRequest::Page`] has been served at this cut.
+    PageRead(WatchKey, Cut, Result<Page, ReadRefusal>),
+    /// Its task has had no work left for it.
+    PagePutOff(WatchKey),
     /// Any other read has completed.
     ReadCompleted(ReadResult),
 }

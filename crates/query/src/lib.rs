@@ -198,6 +198,8 @@ impl QueryEvaluator {
                     tenants.backlog.remove_view((tenant, view));
                 }
                 TenantEvent::CutReached(key) => watches.complete_read(io.now(), key, None),
+                TenantEvent::PageRead(key, cut, page) => watches.complete_page(io, key, (cut, page), tenants),
+                TenantEvent::PagePutOff(key) => watches.put_off(io, key, tenants),
                 TenantEvent::ReadSuspended(key) => watches.suspend_read(io, key, tenants),
                 TenantEvent::ReadCompleted(result @ ReadResult { requester: Requester::Watch(key), .. }) => {
                     watches.complete_read(io.now(), key, Some(result));

@@ -315,8 +315,19 @@ impl Registry {
             return Reply::QuotaExceeded(QuotaExceeded { quota: Quota::Queries, limit: quota });
         }
         self.names.entry(tenant.clone()).or_default().insert(name.clone(), id);
-        self.subscriptions.on_registered(&tenant, &name, id);
-        let known = Query { id, views, acked: None, failure: None, acked_behind: BehindDigest::default(), ended: None };
+        let has_parameters = cutwater_datalog::has_parameters(&text);
+        if !has_parameters {
+            self.subscriptions.on_registered(&tenant, &name, id);
+        }
+        let known = Query {
+            id,
+            views,
+            acked: None,
+            failure: None,
+            acked_behind: BehindDigest::default(),
+            ended: None,
+            has_parameters,
+        };
         let query = Registered { tenant, name, text, known, last_answered: None };
         query.emit_all(effects, Sign::Insert);
         self.query_bytes += query.bytes();

@@ -57,7 +57,15 @@ impl From<Registry3> for Registry {
         let mut registry = Registry { names, seal, unsaved, saved, shares, query_bytes, ..Registry::default() };
         for Registered3 { tenant, name, text, known, answer } in queries.into_values() {
             let Query3 { id, views, acked, failure } = known;
-            let known = Query { id, views, acked, failure, acked_behind: Default::default(), ended: None };
+            let known = Query {
+                id,
+                views,
+                acked,
+                failure,
+                acked_behind: Default::default(),
+                ended: None,
+                has_parameters: false,
+            };
             let kept = KeptCursor { references: 1, answer, ..KeptCursor::default() };
             registry.cursors.extend(known.acked.map(|acked| ((id, acked), kept)));
             registry.queries.insert(id, Registered { tenant, name, text, known, last_answered: None });

@@ -37,6 +37,9 @@ impl Registry {
         if !self.catalog.has_views(&new.views) {
             return Reply::NoSuchView;
         }
+        if self.subscriptions.naming(&new.tenant, old).next().is_some() && cutwater_datalog::has_parameters(&new.text) {
+            return Reply::HasParameters(new.name);
+        }
         if let Some((quota, limit)) = self.exceeded_by_replacing(old, &new, quotas) {
             return Reply::QuotaExceeded(QuotaExceeded { quota, limit });
         }

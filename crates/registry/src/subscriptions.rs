@@ -518,11 +518,15 @@ impl Registry {
     ) -> Reply {
         let (next, has_all) = (self.next, queries.is_none());
         let find = |name: String| self.find(tenant, &name).map(|query| query.known.id).ok_or(name);
-        let wanted: BTreeSet<_> = match queries.map(|names| names.into_iter().map(find).collect()) {
+        let mut wanted: BTreeSet<_> = match queries.map(|names| names.into_iter().map(find).collect()) {
             None => self.names.get(tenant).into_iter().flat_map(BTreeMap::values).copied().collect(),
             Some(Ok(ids)) => ids,
             Some(Err(name)) => return Reply::NoSuchQuery(name),
         };
+        let unwatchable = Vec::from_iter(wanted.extract_if(.., |id| self.queries[id].known.has_parameters));
+        if let Some(id) = unwatchable.first().filter(|_| !has_all) {
+            return Reply::HasParameters(self.queries[id].name.clone());
+        }
         let existing = self.subscriptions.all.get(key);
         let present = existing.map(|it| it.ids_at(next)).unwrap_or_default();
         let is_same =

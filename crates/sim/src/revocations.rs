@@ -111,7 +111,12 @@ impl<'a> Story<'a> {
             Request::Watch(answer),
             Request::List { tenant: tenant.into(), after: None, bytes: 1000 },
             Request::register(&self.cluster.network, tenant.into(), "new".into(), QUERY.into()).unwrap(),
-            Request::Examine(Examine { asker: tenant.into(), question: Question::Ask(QUERY.into()), cursor: None }),
+            Request::Examine(Examine {
+                asker: tenant.into(),
+                question: Question::Ask(QUERY.into()),
+                cursor: None,
+                at_least: Vec::new(),
+            }),
             Request::ConfirmCatalog,
         ];
         requests.map(|request| self.send(tenant, request)).into()

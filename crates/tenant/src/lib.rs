@@ -19,6 +19,7 @@ mod overload;
 mod parallel;
 mod public;
 mod query;
+mod read;
 mod read_keys;
 mod read_set;
 mod rebuild;
@@ -61,6 +62,7 @@ pub use self::{
     cache::Interest,
     public::{Pin, PublicView, Published},
     query::Rules,
+    read::{ReadError, ReadLimits},
     rebuild::Basis,
     splitting::difference,
 };

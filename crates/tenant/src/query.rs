@@ -22,6 +22,7 @@ use cutwater_store::{
 use crate::{
     footprint::Footprints,
     group::{Diffs, Group},
+    read::Prepared,
     rebuild::Rebuild,
     shapes::{Common, ShapeKey},
     views::{PathRefs, QueryCatalog, Views},
@@ -48,7 +49,10 @@ impl From<&Plan> for Rules {
 
 impl From<&Instance> for Rules {
     fn from(instance: &Instance) -> Rules {
-        Rules::Instance(instance.clone())
+        match instance.template.plan.parameters() {
+            Some(_) => Rules::Plan(instance.plan().into()),
+            None => Rules::Instance(instance.clone()),
+        }
     }
 }
 
@@ -86,6 +90,10 @@ impl Registration {
     /// whatever else is in use.
     pub fn rewrite(&self, is_group: bool, views: &Views, bytes: i64, meter: &mut Meter) -> Metered<Plan> {
         let plan = match &self.rules {
+            // Its rules run only in reads.
+            Rules::Plan(plan) if plan.parameters().is_some() => {
+                return Ok(Plan { relations: plan.relations.clone(), strata: Vec::new(), errors: None, ..**plan });
+            }
             Rules::Plan(plan) => plan,
             Rules::Instance(instance) if is_group => &instance.template.plan,
             Rules::Instance(instance) => &instance.plan(),
@@ -118,6 +126,8 @@ pub(crate) struct Query {
     /// The work of its last run from scratch.
     pub build_work: u64,
     pub derived: Derived,
+    /// If it has parameters.
+    pub prepared: Option<Box<Prepared>>,
     pub refs: PathRefs,
     pub uncounted: Uncounted,
     /// If its next run is a rebuild, that.
@@ -155,15 +165,18 @@ impl Query {
             shared.as_ref().map_or((&plan, &[][..]), |(shared, ..)| (&shared.plan, &shared.parameters));
 
         let (mut refs, parameters) = (PathRefs::default(), &Vec::from_iter(parameters.iter().map(|it| it.relation)));
-        let inputs =
-            Inputs::Query { views: &mut QueryCatalog { views, refs: &mut refs }, of_inputs, parameters, in_place };
-        let mut derived = match planner::compile(plan, inputs, symbols, meter) {
-            Ok(derived) => derived,
-            Err(limit) => {
-                views.release(refs);
-                return Err(limit);
-            }
-        };
+        let catalog = &mut QueryCatalog { views, refs: &mut refs };
+        let prepared =
+            if let Rules::Plan(rules) = rules { Prepared::new(rules, of_inputs, catalog, meter) } else { Ok(None) };
+        let inputs = Inputs::Query { views: catalog, of_inputs, parameters, in_place };
+        let (mut derived, prepared) =
+            match prepared.and_then(|it| Ok((planner::compile(plan, inputs, symbols, meter)?, it))) {
+                Ok((derived, prepared)) => (derived, prepared.map(Box::new)),
+                Err(limit) => {
+                    views.release(refs);
+                    return Err(limit);
+                }
+            };
         let (answer, _) = plan.outputs().next().expect("a query has an output");
         let group = shared.map(|(shared, template, common)| {
             let answer = &mut derived.store.tables[answer.0];
@@ -178,6 +191,7 @@ impl Query {
             build_work: 0,
             weight: derived.store.tables.iter().map(weight).fold(1, usize::max) as i64,
             derived,
+            prepared,
             refs,
             row_work: in_place.row_work(),
             uncounted: Uncounted::All,
@@ -282,7 +296,7 @@ impl Query {
     /// Brings `size` up to date, and returns by how much it grew.
     pub fn measure(&mut self) -> Size {
         let Derived { code, store, .. } = &self.derived;
-        let fixed = size_of::<Query>() + code.bytes();
+        let fixed = size_of::<Query>() + code.bytes() + self.prepared.as_ref().map_or(0, |it| it.bytes);
         let empty = fixed + size_of_val(&*store.tables) - code.uncharged_bytes;
         let surcharge = self.group.as_ref().map(|group| group.surcharge(store, empty)).unwrap_or_default();
         let size = store.need() + Size::of_bytes(fixed) - Size::of_bytes(code.uncharged_bytes) + surcharge;

@@ -156,6 +156,10 @@ impl Views {
         self.caches.entry(view).or_insert_with(|| Box::new(PublicCache::new(public.clone())));
     }
 
+    pub fn public_view(&self, view: usize) -> &PublicView {
+        &self.caches[&view].view
+    }
+
     pub fn is_shared(&self, view: usize) -> bool {
         self.caches.contains_key(&view)
     }

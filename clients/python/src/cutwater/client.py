@@ -17,6 +17,7 @@ from .documents import (
     Event,
     Explanation,
     LatestWrite,
+    Page,
     Positions,
     Stamp,
     Subscription,
@@ -25,6 +26,7 @@ from .documents import (
     read_answer,
     read_event,
     read_explanation,
+    read_page,
     read_subscription,
     read_supposed,
     read_waiting,
@@ -141,7 +143,7 @@ class Client:
         stale: bool = False,
         partial: bool = False,
     ) -> Answer:
-        """A query's answer, at some cut that includes the positions `at_least`.
+        """A query's answer. It reflects every acknowledged write, or with `at_least` those positions.
 
         It is no older than any that was served before. With `stale`, it is the latest that is ready.
         A position that a restore has undone is refused. Give the `history` of those that come from another process.
@@ -152,9 +154,44 @@ class Client:
             response = self._gateways.send("GET", f"{_query(name)}/answer", params=parameters)
         return self._noted(read_answer(parse(response.text)))
 
-    def ask(self, rules: str, *, cursor: str | None = None) -> Answer:
-        """The answer of a query that is not registered, at a `cursor` or else at the latest cut."""
-        return self._noted(read_answer(self._gateways.examine("ask", {"rules": rules, "cursor": cursor})))
+    def read(
+        self,
+        name: str,
+        args: Mapping[str, str | int] | None = None,
+        *,
+        order: Sequence[str] = (),
+        limit: int | None = None,
+        page: str | None = None,
+        at_least: Positions | None = None,
+        history: str | None = None,
+        stale: bool = False,
+    ) -> Page:
+        """A query's rows for the `args` of its parameters, as fresh as an `answer`.
+
+        `order` names columns, with `-` before one that descends. `page` is the `next` of the page before.
+        """
+        columns = [order] if isinstance(order, str) else list(order)
+        body = {"args": dict(args or {}), "order": columns, "limit": limit, "page": page, "stale": stale}
+        if at_least:
+            body |= {"at_least": dict(at_least), "history": history or self._gateways.sightings.history_of(at_least)}
+        given = {key: value for key, value in body.items() if value or key == "limit" and value is not None}
+        with self._gateways.sightings.checking(at_least or {}):
+            response = self._gateways.send("POST", f"{_query(name)}/read", json=given)
+        return self._noted(read_page(parse(response.text)))
+
+    def pages(
+        self, name: str, args: Mapping[str, str | int] | None = None, *, limit: int = 1000, **options: Any
+    ) -> Iterator[Page]:
+        """Each page of a `read`, with its options. A row that stays throughout is in exactly one."""
+        while True:
+            yield (page := self.read(name, args, limit=limit, **options))
+            if page.next is None:
+                return
+            options["page"] = page.next
+
+    def ask(self, rules: str, *, cursor: str | None = None, stale: bool = False) -> Answer:
+        """The answer of a query that is not registered: at a `cursor`, or with every acknowledged write unless `stale`."""
+        return self._noted(read_answer(self._gateways.examine("ask", {"rules": rules, "cursor": cursor, "stale": stale})))
 
     def suppose(self, transactions: Mapping[str, Mapping[str, Any]], *, cursor: str | None = None) -> Supposed:
         """The diff that each query would get from a transaction for each of some sources. It is for the operator.

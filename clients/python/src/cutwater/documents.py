@@ -59,6 +59,15 @@ class Answer(Stamp):
 
 
 @dataclass(frozen=True)
+class Page(Stamp):
+    """Some rows of a query at one cut, in order."""
+
+    rows: tuple[Row, ...]
+    next: str | None
+    """The `page` that has the following rows, if there are any."""
+
+
+@dataclass(frozen=True)
 class Change:
     """What one cut did to one answer. It inserts only absent rows, and deletes only present ones."""
 
@@ -192,6 +201,11 @@ class LatestWrite:
 def read_answer(document: Any) -> Answer:
     rows = _rows(document["rows"])
     return Answer(document["cursor"], *_cut(document), rows, stale=_stale(document), behind=_behind(document))
+
+
+def read_page(document: Any) -> Page:
+    rows = tuple(tuple(row) for row in document["rows"])
+    return Page(document["cursor"], *_cut(document), rows, document["next"], stale=_stale(document))
 
 
 def read_supposed(document: Any) -> Supposed:

@@ -20,9 +20,12 @@ use crate::counted;
 pub struct Ask {
     #[command(flatten)]
     text: Text,
-    /// Ask at this cursor [default: at the latest cut]
+    /// Ask at this cursor [default: at a cut with every acknowledged write]
     #[arg(long, value_name = "CURSOR", allow_hyphen_values = true)]
     at: Option<String>,
+    /// Take the latest cut, and do not wait for any write
+    #[arg(long, conflicts_with = "at")]
+    stale: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -32,7 +35,7 @@ pub struct Ask {
 
 impl Ask {
     pub fn run(self) -> Result<()> {
-        let answer = self.owner.client()?.ask(&self.text.read()?, self.at.as_deref())?;
+        let answer = self.owner.client()?.allowing_stale(self.stale).ask(&self.text.read()?, self.at.as_deref())?;
         if self.json { print_json(&answer) } else { print_rows(&answer.rows, &answer.cut_info) }
     }
 }

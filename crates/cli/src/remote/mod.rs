@@ -11,6 +11,7 @@ mod feed;
 mod hosts;
 mod load;
 pub mod notation;
+mod page;
 mod preview;
 mod profile;
 mod query;
@@ -44,6 +45,7 @@ pub use self::{
     backup::TakeBackup,
     feed::Feed,
     hosts::{Drain, Reshard, Scale},
+    page::ReadPage,
     profile::ShowProfile,
     query::Query,
     read::{Answer, Watch},

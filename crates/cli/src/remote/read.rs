@@ -30,26 +30,24 @@ const CROWDED_PAUSE: Duration = Duration::from_millis(200);
 const CROWDED_PATIENCE: Duration = Duration::from_secs(3);
 const PASSING_QUOTAS: [ErrorCode; 2] = [ErrorCode::TooManyRequests, ErrorCode::TooManyConnections];
 
-/// What `answer` and `watch` have in common.
+/// What `answer`, `read` and `watch` have in common.
 #[derive(clap::Args)]
-struct ReadFlags {
-    /// Wait until the answer includes these positions
+pub(super) struct ReadFlags {
+    /// Wait until the answer includes these positions, and for no other write
     #[arg(long, value_name = "SOURCE:N,…", value_delimiter = ',', value_parser = parse_position)]
-    at_least: Vec<(String, u64)>,
+    pub(super) at_least: Vec<(String, u64)>,
     /// Refuse those if a restore has undone one. `--json` prints this beside positions
     #[arg(long, value_delimiter = ',', requires = "at_least")]
     history: Vec<String>,
     // Saves the wait for a view that is behind, of up to 30 s; the gain was not measured. Off, as the answer may be
     // older than one that was served before. Give it to look, and not to act. See
     // journal/cursors-name-their-history.md.
-    /// Take the latest answer that is ready, and do not wait for a view that is behind
+    /// Take the latest answer that is ready, and do not wait for a write or for a view that is behind
     #[arg(long)]
     stale: bool,
-    #[command(flatten)]
-    partial: Partial,
     /// Print JSON
     #[arg(long)]
-    json: bool,
+    pub(super) json: bool,
     #[command(flatten)]
     owner: Owner,
 }
@@ -65,9 +63,9 @@ pub(super) struct Partial {
 }
 
 impl ReadFlags {
-    fn client(&self) -> Result<Client> {
+    pub(super) fn client(&self) -> Result<Client> {
         let history = (!self.history.is_empty()).then(|| self.history.join(","));
-        Ok(self.owner.client()?.allowing_stale(self.stale).allowing_partial(self.partial.is_ok).with_history(history))
+        Ok(self.owner.client()?.allowing_stale(self.stale).with_history(history))
     }
 }
 
@@ -77,12 +75,18 @@ pub struct Answer {
     /// The query
     query: String,
     #[command(flatten)]
+    partial: Partial,
+    #[command(flatten)]
     reading: ReadFlags,
 }
 
 impl Answer {
     pub fn run(self) -> Result<()> {
-        let answer = self.reading.client()?.answer(&self.query, &greatest(self.reading.at_least))?;
+        let answer = self
+            .reading
+            .client()?
+            .allowing_partial(self.partial.is_ok)
+            .answer(&self.query, &greatest(self.reading.at_least))?;
         if self.reading.json {
             return print_json(&answer);
         }
@@ -91,8 +95,11 @@ impl Answer {
 }
 
 pub(super) fn print_rows(rows: &[Row], cut_info: &CutInfo) -> Result<()> {
-    let line = |row: &Row| row.iter().map(show_value).collect::<Vec<_>>().join("\t");
-    print_table(sorted(rows).into_iter().map(line))?;
+    print_in_order(sorted(rows), cut_info)
+}
+
+pub(super) fn print_in_order(rows: Vec<&Row>, cut_info: &CutInfo) -> Result<()> {
+    print_table(rows.iter().map(|row| row.iter().map(show_value).collect::<Vec<_>>().join("\t")))?;
     tell!("{} at {}", counted(rows.len(), "row"), show_stamp(cut_info));
     Ok(())
 }
@@ -119,12 +126,14 @@ pub struct Watch {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     count: Option<u64>,
     #[command(flatten)]
+    partial: Partial,
+    #[command(flatten)]
     reading: ReadFlags,
 }
 
 impl Watch {
     pub fn run(self) -> Result<()> {
-        let client = self.reading.client()?;
+        let client = self.reading.client()?.allowing_partial(self.partial.is_ok);
         let start = match self.after.as_deref() {
             None => Start::Snapshot(greatest(self.reading.at_least.clone())),
             Some("acked") => Start::Acked,

@@ -133,6 +133,7 @@ impl<'a> Runner<'a> {
             errors.0.iter_mut().for_each(|error| error.file.clone_from(&name));
             errors
         })?;
+        anyhow::ensure!(plan.parameters().is_none(), "{name} has parameters; test it with constants in their places");
         let inputs = plan.inputs().zip(views).map(|((input, _), view)| {
             let rows = database.view(&self.network.views[&view], tenant);
             (input, rows.into_iter().map(|row| (Sign::Insert, row)).collect())

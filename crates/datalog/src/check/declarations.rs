@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_plan::{Column, Relation, RelationId, Variable, clock};
+use cutwater_plan::{Column, Relation, RelationId, Variable, clock, goals::ARGUMENTS};
 use cutwater_rows::Type;
 
 use super::{Atom, Clause, Expression, Form, Literal, Ranges, Role};
@@ -52,6 +52,7 @@ impl<'t, 'v> Declarations<'t, 'v> {
             }
             this.declare_relations(declaration, report);
         }
+        this.declare_parameters(&text.parameters, report);
         for (name, transfer) in &text.transfers {
             this.add_transfer(*name, transfer, report);
         }
@@ -121,7 +122,7 @@ impl<'t, 'v> Declarations<'t, 'v> {
     }
 
     fn declare_relations(&mut self, declaration: &Declaration<'t>, report: &mut Report) {
-        let Some(columns) = self.columns(declaration, report) else {
+        let Some(columns) = self.columns(&declaration.columns, ("relation", "column"), report) else {
             self.damaged.extend(declaration.names.iter().map(|name| name.text));
             return;
         };
@@ -139,17 +140,32 @@ impl<'t, 'v> Declarations<'t, 'v> {
         }
     }
 
-    fn columns(&self, declaration: &Declaration<'t>, report: &mut Report) -> Option<Vec<Column>> {
-        let written = &declaration.columns;
+    fn declare_parameters(&mut self, parameters: &[(Name<'t>, Name<'t>)], report: &mut Report) {
+        let Some((first, _)) = parameters.first() else { return };
+        if !self.role.is_query() {
+            report.add(Problem::new(first.span, "only a query has a `.param`").help("put the value in a source"));
+        }
+        match self.columns(parameters, ("query", "parameter"), report) {
+            Some(columns) => _ = self.add(ARGUMENTS, columns, true),
+            None => _ = self.damaged.insert(ARGUMENTS),
+        }
+    }
+
+    fn columns(
+        &self,
+        written: &[(Name<'t>, Name<'t>)],
+        (whole, part): (&str, &str),
+        report: &mut Report,
+    ) -> Option<Vec<Column>> {
         let most = self.role.limits().columns;
         if let Some((name, _)) = written.get(most) {
-            report.add(Problem::new(name.span, format!("a relation may have at most {most} columns")));
+            report.add(Problem::new(name.span, format!("a {whole} may have at most {most} {part}s")));
             return None;
         }
         let mut columns = Vec::with_capacity(written.len());
         for (index, &(name, kind)) in written.iter().enumerate() {
             if written[..index].iter().any(|(earlier, _)| earlier.text == name.text) {
-                report.add(declared_twice("column", name));
+                report.add(declared_twice(part, name));
             }
             columns.extend(self.kind(kind, report).map(|kind| Column { name: name.text.to_owned(), kind }));
         }

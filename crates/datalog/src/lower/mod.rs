@@ -113,6 +113,7 @@ fn attempt(
     }
     if report.is_empty() {
         let plan = assembly::assemble(lowering.relations, lowering.rules, errors, subsumptions, role);
+        let plan = crate::parameters::detach(plan, relations);
         Ok(Plan { negates_range: program.negates_range, counts_range: program.counts_range, ..plan })
     } else {
         Err(Box::new(Refusal { report, retry: suspect.map(|column| (column, lowering.budget)) }))

@@ -48,7 +48,24 @@ pub(crate) fn parse_with_holes<'t>(
             parser.statements(&mut text, report);
         }
     }
+    if (1..=limits.columns).contains(&text.parameters.len()) {
+        text.rules.iter_mut().for_each(|rule| bind_parameters(rule, &text.parameters));
+    }
     text
+}
+
+/// Gives a rule the atom of the arguments, if it names any parameter.
+fn bind_parameters<'t>(rule: &mut Rule<'t>, parameters: &[(Name<'t>, Name<'t>)]) {
+    let used = crate::lints::first_uses(rule, parameters.iter().map(|(name, _)| name.text));
+    let Some(&span) = used.iter().flatten().next() else { return };
+    let argument = |((name, _), used): (&(Name<'t>, _), Option<Span>)| {
+        let form = if used.is_some() { Form::Variable(name.text) } else { Form::Wildcard };
+        Expression { form, span: used.unwrap_or(span), depth: 1 }
+    };
+    let arguments = parameters.iter().zip(used).map(argument).collect();
+    let atom = Atom { relation: Name { text: cutwater_plan::goals::ARGUMENTS, span }, arguments, span };
+    let body = std::mem::replace(&mut rule.body, Formula::All(Vec::new()));
+    rule.body = Formula::All(vec![Formula::Condition(Condition::Atom(atom)), body]);
 }
 
 /// Whether a text has this name before a parenthesis.
@@ -73,6 +90,8 @@ pub(crate) struct Text<'t> {
     pub types: Vec<TypeDeclaration<'t>>,
     pub relations: Vec<Declaration<'t>>,
     pub transfers: Vec<(Name<'t>, Transfer)>,
+    /// Each with its type.
+    pub parameters: Vec<(Name<'t>, Name<'t>)>,
     pub rules: Vec<Rule<'t>>,
     /// Each place at which a body has the name of a test.
     pub tests: Vec<Name<'t>>,

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Those that are refused are here too, so that their `.` is not taken for the end of a rule.
-const DIRECTIVES: &str = "decl type symbol_type number_type input output printsize plan pragma once \
+const DIRECTIVES: &str = "decl type symbol_type number_type input output printsize param plan pragma once \
                           comp init override functor lattice limitsize include";
 /// They tell Soufflé how to evaluate a relation, and do not change its rows.
 const HINTS: [&str; 8] = ["btree", "btree_delete", "brie", "inline", "no_inline", "magic", "no_magic", "overridable"];
@@ -79,6 +79,9 @@ impl<'t> Parser<'t> {
             "input" => self.transfers(Direction::Input, text),
             "output" => self.transfers(Direction::Output, text),
             "printsize" => self.transfers(Direction::Size, text),
+            "param" => {
+                self.separated(",", |it| it.typed_name("the name of a parameter")).map(|it| text.parameters.extend(it))
+            }
             "plan" => self.separated(",", Self::join_order).map(drop),
             "pragma" => self.symbol().map(|_| self.at += usize::from(self.peek().kind == Kind::Symbol)),
             "once" => Ok(()),
@@ -120,13 +123,15 @@ impl<'t> Parser<'t> {
         Problem::unsupported(self.peek().span, what, "give each field a column of its own")
     }
 
+    fn typed_name(&mut self, what: &str) -> Parsed<(Name<'t>, Name<'t>)> {
+        let name = self.name(what)?;
+        self.expect(":")?;
+        Ok((name, self.name("a type")?))
+    }
+
     fn declaration(&mut self, text: &mut Text<'t>) -> Parsed<()> {
         let names = self.separated(",", |parser| parser.name("the name of a relation"))?;
-        let columns = self.list(|parser| {
-            let column = parser.name("the name of a column")?;
-            parser.expect(":")?;
-            Ok((column, parser.name("a type")?))
-        })?;
+        let columns = self.list(|parser| parser.typed_name("the name of a column"))?;
         let (mut equivalence, mut directions) = (false, BTreeSet::new());
         while self.peek().kind == Kind::Name && self.token(self.at + 1).text != "(" {
             match self.peek().text {

@@ -17,6 +17,7 @@ mod profiles;
 mod public;
 mod queries;
 mod ranges;
+mod reads;
 mod rebuilds;
 mod shapes;
 mod sharing;

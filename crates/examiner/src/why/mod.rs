@@ -86,6 +86,7 @@ async fn query_text(cluster: &Cluster, tenant: &str, name: &str) -> Result<Strin
     let query = found.ok_or_else(|| Failure::UnknownQuery(name.to_owned()))?;
     match query.known.failure {
         Some(reason) => Err(Failure::QueryFailed(format!("the query `{name}` has failed: {reason}"))),
+        None if query.known.has_parameters => Err(Failure::HasParameters(name.to_owned())),
         None if !cluster.includes(query.known.id) => Err(Failure::Gone),
         None => Ok(query.text),
     }

@@ -11,7 +11,7 @@ use std::{
 
 use axum::{
     body::Bytes,
-    extract::{FromRequest, FromRequestParts, Path, Request},
+    extract::{FromRequest, FromRequestParts, MatchedPath, Path, Request},
     http::{Method, header, request::Parts},
 };
 use cutwater_api::{EXPECTED_SUBJECT, ErrorCode, Subject, TokenError};
@@ -145,7 +145,9 @@ impl Caller {
         request_token::set(Some(token));
         let account = connection(parts).authenticate(&subject, expiry.clone(), &app.accounts)?;
         connection(parts).count_buffer(head_bytes(&parts.uri, &parts.headers))?;
-        account.admit_request(parts.uri.path_and_query().map_or(0, |target| target.as_str().len())).await?;
+        let is_read =
+            parts.extensions.get::<MatchedPath>().is_some_and(|path| path.as_str() == "/v1/queries/{name}/read");
+        account.admit_request(parts.uri.path_and_query().map_or(0, |target| target.as_str().len()), is_read).await?;
         expiry.check()?;
         parameters::check(parts)?;
         Ok(Caller { subject, expiry, account })

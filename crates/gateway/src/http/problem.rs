@@ -30,6 +30,7 @@ fn status(code: ErrorCode) -> StatusCode {
         ErrorCode::BadRequest
         | ErrorCode::BadBody
         | ErrorCode::BadQuery
+        | ErrorCode::BadArgument
         | ErrorCode::BadRow
         | ErrorCode::BadNetwork
         | ErrorCode::BadCursor => StatusCode::BAD_REQUEST,
@@ -55,6 +56,7 @@ fn status(code: ErrorCode) -> StatusCode {
         | ErrorCode::VersionConflict
         | ErrorCode::QueryFailed
         | ErrorCode::MixesTenants
+        | ErrorCode::HasParameters
         | ErrorCode::ProgramFailed
         | ErrorCode::NotAcked
         | ErrorCode::LeaseConflict

@@ -52,6 +52,8 @@ pub(super) enum Purpose {
     Changes,
     /// The lookup of a subscription that has this number, for all the readers that wait for it.
     Record(u64),
+    /// The call of this number that [reads share](super::rounds).
+    Round(u64),
     /// The cluster's time. It is for no single request.
     Clock,
     /// The note that a reader is held at this diff.
@@ -128,6 +130,7 @@ pub(super) fn refusal(purpose: Purpose, reply: log::Reply) -> Refusal {
             Refusal::new(ErrorCode::Unavailable, "a new revision has changed the views; send the request again")
         }
         log::Reply::WouldBreak(broken) => Refusal::new(ErrorCode::BreaksQueries, broken.to_string()),
+        log::Reply::HasParameters(name) => has_parameters(&name),
         log::Reply::NoSuchQuery(name) => unknown_query(&name),
         log::Reply::Subscriptions(Outcome::NoSuchSubscription) => unknown_subscription(),
         log::Reply::Subscriptions(Outcome::Leased) => leased(),
@@ -162,6 +165,13 @@ pub(crate) fn fenced() -> Refusal {
 
 pub(super) fn unknown_query(name: &str) -> Refusal {
     Refusal::new(ErrorCode::UnknownQuery, format!("there is no query `{name}`"))
+}
+
+pub(super) fn has_parameters(name: &str) -> Refusal {
+    let why = format!(
+        "the query `{name}` has parameters, so it can only be read: `POST /v1/queries/{name}/read`, or `cutwater read`"
+    );
+    Refusal::new(ErrorCode::HasParameters, why)
 }
 
 pub(crate) fn unknown_subscription() -> Refusal {

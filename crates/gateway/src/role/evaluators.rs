@@ -234,6 +234,7 @@ impl Evaluators {
             | Reply::Ended(id, _)
             | Reply::Suspended(id, ..)
             | Reply::Behind(id, _)
+            | Reply::NextPage(id, _)
             | Reply::Held(id, ..)) => copy.watches.get(&id).map(|&request_id| EvaluatorEvent::Reply(request_id, reply)),
         }
     }

@@ -1,8 +1,8 @@
 //! Questions for the examiners: settles which cut each is about, and passes its document on a part at a time.
 //!
 //! ```text
-//!   queued ──▶ Confirming ──▶ AskingForCatalog ──▶ Resolved ──▶ Asking ──▶ Reading
-//!                                                      ▲──────────┘ to another examiner, if this one is lost or silent
+//!   queued ──▶ AwaitingWrites ──▶ Confirming ──▶ AskingForCatalog ──▶ Resolved ──▶ Asking ──▶ Reading
+//!                                                                         ▲──────────┘ to another examiner, if this one is lost or silent
 //! ```
 //!
 //! A question costs the logs nothing, and takes no link, until its turn has come: a tenant has one under way at a time.
@@ -16,7 +16,7 @@ use std::{
 
 use cutwater_api::ErrorCode;
 use cutwater_protocol::{
-    Cut, examine,
+    Cut, Position, examine,
     examine::{ExaminedCut, Failure, Question},
     log,
 };
@@ -26,6 +26,7 @@ use cutwater_topology::{Layout, Shard, SourceId};
 use super::{
     Reply, RequestId, Shared, calls,
     calls::{Purpose, TIMEOUT, unknown_query},
+    rounds,
 };
 use crate::{Cursor, Refusal};
 
@@ -38,6 +39,8 @@ const QUEUED_PER_ASKER: usize = 64;
 const QUEUED: usize = 1024;
 /// An examiner that says nothing for this long is left.
 const SILENCE: Duration = Duration::from_secs(4);
+/// How long a question waits for a cut with its positions.
+const WRITES_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often a question is sent at most, and the pause before it is sent again.
 const ATTEMPTS: usize = 6;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -51,6 +54,8 @@ pub struct Examine {
     pub question: Question,
     /// At which cut, if not at the latest.
     pub cursor: Option<Cursor>,
+    /// The sources of which the latest has to include a position, or else every acknowledged write.
+    pub at_least: Vec<(SourceId, Option<Position>)>,
 }
 
 pub(super) struct Examinations {
@@ -73,6 +78,8 @@ struct Entry {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
+    /// It waits for its positions, and for a cut that has them.
+    AwaitingWrites,
     /// It asks the cut log for its tip.
     Confirming,
     /// It asks the registry for the catalog's version, now that this cut has been taken.
@@ -113,8 +120,12 @@ impl Examinations {
     fn start_queued(&mut self, io: &mut dyn Io, shared: &mut Shared) {
         while let Some(at) = self.queue.iter().position(|(_, request)| self.has_room_for(&request.asker)) {
             let (request_id, request) = self.queue.remove(at).expect("just found");
-            shared.call(io, request_id, Purpose::Examine, log::Request::Tip);
-            let entry = Entry { request, stage: Stage::Confirming, deadline: Instant::NEVER, attempts: 0, catalog: 0 };
+            for &(source, _) in request.at_least.iter().filter(|(_, position)| position.is_none()) {
+                shared.rounds.ask(rounds::Question::Stable(source), request_id);
+            }
+            let (stage, deadline) = (Stage::AwaitingWrites, io.now() + WRITES_TIMEOUT);
+            let mut entry = Entry { request, stage, deadline, attempts: 0, catalog: 0 };
+            entry.confirm_once_fresh(io, shared, request_id);
             self.by_request.insert(request_id, entry);
         }
     }
@@ -125,6 +136,22 @@ impl Examinations {
             own if asker == Shard::OPERATOR => own < UNDER_WAY_FOR_OPERATOR,
             own => own == 0 && self.by_request.len() - count(Shard::OPERATOR) < UNDER_WAY_FOR_TENANTS,
         }
+    }
+
+    /// A source has said how far it can be cut.
+    pub fn on_stable(
+        &mut self,
+        io: &mut dyn Io,
+        shared: &mut Shared,
+        request_id: RequestId,
+        source: SourceId,
+        reply: &log::Reply,
+    ) {
+        let Some(entry) = self.by_request.get_mut(&request_id) else { return };
+        let log::Reply::Hold(hold) = reply else {
+            return self.refuse(io, shared, request_id, calls::refusal(Purpose::Examine, reply.clone()));
+        };
+        entry.request.at_least.iter_mut().filter(|it| it.0 == source).for_each(|it| it.1 = Some(hold.stable));
     }
 
     pub fn on_log_reply(&mut self, io: &mut dyn Io, shared: &mut Shared, request_id: RequestId, reply: log::Reply) {
@@ -211,6 +238,7 @@ impl Examinations {
     pub fn poll(&mut self, io: &mut dyn Io, shared: &mut Shared) -> Instant {
         let mut refused = Vec::new();
         for (&request_id, entry) in &mut self.by_request {
+            entry.confirm_once_fresh(io, shared, request_id);
             refused.extend(entry.advance(io, shared, &self.layout).err().map(|refusal| (request_id, refusal)));
         }
         refused.into_iter().for_each(|(request_id, refusal)| self.refuse(io, shared, request_id, refusal));
@@ -227,6 +255,18 @@ impl Examinations {
 }
 
 impl Entry {
+    /// The tip is no earlier than any cut that the gateway has.
+    fn confirm_once_fresh(&mut self, io: &mut dyn Io, shared: &mut Shared, request_id: RequestId) {
+        let latest = shared.cuts.follower.latest_vector();
+        let is_included = |&(source, position): &(_, Option<_>)| {
+            position.zip(latest.as_ref()).is_some_and(|(position, latest)| position <= latest.position(source))
+        };
+        if self.stage == Stage::AwaitingWrites && self.request.at_least.iter().all(is_included) {
+            (self.stage, self.deadline) = (Stage::Confirming, Instant::NEVER);
+            shared.call(io, request_id, Purpose::Examine, log::Request::Tip);
+        }
+    }
+
     fn advance(&mut self, io: &mut dyn Io, shared: &mut Shared, layout: &Layout) -> Result<(), Refusal> {
         let is_due = io.now() >= self.deadline;
         match self.stage {
@@ -237,6 +277,10 @@ impl Entry {
             Stage::Asking(cut, link) if self.attempts < ATTEMPTS => {
                 io.close(link);
                 (self.stage, self.deadline) = (Stage::Resolved(cut), io.now() + RETRY_INTERVAL);
+            }
+            Stage::AwaitingWrites => {
+                let why = format!("no cut came to have the writes that were asked for within {WRITES_TIMEOUT:?}");
+                return Err(Refusal::new(ErrorCode::NotReached, why));
             }
             Stage::Resolved(_) => return Err(unavailable("this gateway has yet to learn of the cut or its revision")),
             _ => return Err(unavailable("no examiner answered")),
@@ -252,7 +296,7 @@ impl Entry {
     }
 
     fn ask(&mut self, io: &mut dyn Io, shared: &mut Shared, layout: &Layout, cut: Cut) -> Result<(), Refusal> {
-        let Examine { asker, question, cursor } = self.request.clone();
+        let Examine { asker, question, cursor, .. } = self.request.clone();
         let is_kept = cut >= shared.cuts.follower.floor();
         let revision = shared.catalog.revision_at((shared.cuts.epoch(), cut));
         let header = revision.and_then(|revision| shared.cuts.event_header(cut, revision.number)).filter(|_| is_kept);
@@ -291,6 +335,7 @@ fn refusal(failure: Failure, has_cursor: bool) -> Refusal {
     match failure {
         Failure::UnknownQuery(name) => unknown_query(&name),
         Failure::QueryFailed(detail) => Refusal::new(ErrorCode::QueryFailed, detail),
+        Failure::HasParameters(name) => calls::has_parameters(&name),
         Failure::UnknownRelation(detail) => Refusal::new(ErrorCode::UnknownRelation, detail),
         Failure::BadRow(detail) => Refusal::new(ErrorCode::BadRow, detail),
         Failure::UnknownRow(detail) => Refusal::new(ErrorCode::UnknownRow, detail),

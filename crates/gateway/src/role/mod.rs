@@ -18,6 +18,7 @@ mod holds;
 mod profiles;
 mod progress_timers;
 mod request;
+mod rounds;
 mod shedding;
 mod stoppage;
 mod subscription_changes;
@@ -44,6 +45,7 @@ use self::{
     cuts::Cuts,
     examinations::Examinations,
     profiles::Profiles,
+    rounds::{Question, Rounds},
     shedding::LoadShedder,
     stoppage::Stoppage,
     subscription_changes::SubscriptionChanges,
@@ -54,12 +56,14 @@ use self::{
 pub(crate) use self::{
     calls::{fenced, leased, unknown_subscription},
     examinations::EXAMINER_LINKS,
+    rounds::sources_of,
 };
 pub use self::{
     cuts::{EventHeader, TenantBehind},
     examinations::Examine,
     request::{QueryChange, Reading, Replay, Reply, Request, RequestId, Watch, WatchStart},
     shedding::RedirectPolicy,
+    watch::QueryRead,
 };
 use crate::{Refusal, Token};
 
@@ -109,6 +113,7 @@ struct Shared {
     tokens: BTreeMap<RequestId, Arc<Token>>,
     subscription_changes: SubscriptionChanges,
     subscription_lookups: SubscriptionLookups,
+    rounds: Rounds,
     replies: Vec<(RequestId, Reply)>,
 }
 
@@ -139,6 +144,7 @@ impl Gateway {
                 tokens: BTreeMap::new(),
                 subscription_changes: SubscriptionChanges::default(),
                 subscription_lookups: SubscriptionLookups::default(),
+                rounds: Rounds::default(),
                 replies: Vec::new(),
             },
         })
@@ -301,11 +307,12 @@ impl Gateway {
             }
             Request::Watch(watch) => {
                 self.shedder.rush.arrivals += u32::from(!matches!(watch.begin, WatchStart::Answer { .. }));
-                self.watches.open(io, shared, request_id, watch, None);
+                self.watches.open(io, shared, request_id, watch, None, None);
             }
+            Request::ReadQuery(watch, read) => self.watches.open(io, shared, request_id, watch, None, Some(*read)),
             Request::ReadSubscription(watch, reading) => {
                 self.shedder.rush.arrivals += 1;
-                self.watches.open(io, shared, request_id, watch, Some(*reading));
+                self.watches.open(io, shared, request_id, watch, Some(*reading), None);
             }
             Request::Subscriptions(question) => {
                 shared.call(io, request_id, Purpose::Registry, log::Request::Subscriptions(question));
@@ -408,6 +415,18 @@ impl Gateway {
                 }
                 Purpose::Record(number) => {
                     self.watches.on_record(io, &mut self.shared, number, reply);
+                    progressed = true;
+                }
+                Purpose::Round(number) => {
+                    let (question, askers) = self.shared.rounds.on_reply(number);
+                    for request_id in askers {
+                        if let Question::Stable(source) = question {
+                            self.watches.on_stable(io, &mut self.shared, request_id, source, &reply);
+                            self.examinations.on_stable(io, &mut self.shared, request_id, source, &reply);
+                        } else {
+                            self.watches.on_lookup(io, &mut self.shared, request_id, reply.clone());
+                        }
+                    }
                     progressed = true;
                 }
                 Purpose::Clock => {
@@ -522,6 +541,9 @@ impl Role for Gateway {
             let next = next.min(self.profiles.poll(io, &mut self.shared));
             // Once it has given up, it has no watches.
             let next = if self.awaits_catalog() { next } else { next.min(self.watches.poll(io, &mut self.shared)) };
+            while let Some((number, request)) = self.shared.rounds.next_call() {
+                self.shared.call(io, RequestId(u64::MAX), Purpose::Round(number), request);
+            }
             let next = next.min(self.shared.logs.poll(io));
             self.shared.cuts.follower.check()?;
             if !self.take_replies(io) {

@@ -24,7 +24,7 @@ use cutwater_protocol::{
 use cutwater_runtime::NodeId;
 use cutwater_topology::{CatalogStamp, Network, Shard, SourceId};
 
-use super::{EventHeader, Examine};
+use super::{EventHeader, Examine, QueryRead};
 use crate::{Cursor, Refusal};
 
 /// A client's name for a request, which its replies carry. It is never used twice.
@@ -185,6 +185,8 @@ pub enum Request {
     ConfirmedTip,
     /// Asks for the first cut that this gateway knows to include a position of the registry: [`Reply::Cuts`].
     FirstCut(Position),
+    /// As [`Request::Watch`] of one query's answer, which then has the rows that are asked for. [`Reply::NextPage`] precedes them if more follow.
+    ReadQuery(Watch, Box<QueryRead>),
 }
 
 impl Request {
@@ -279,7 +281,7 @@ pub enum WatchStart {
     },
     /// With a snapshot, and with that the watch is over.
     Answer {
-        /// The positions that it must include.
+        /// The positions that it must include. Without any, it has every acknowledged write, unless it may be stale.
         at_least: Vec<(SourceId, Position)>,
     },
     /// With the snapshot that its subscription has an order for.
@@ -372,6 +374,8 @@ pub enum Reply {
     CatalogIsStale,
     /// An event or some of one, whose runs index [`Watch::queries`]. Give its weight back as credit once it is used.
     Piece(Arc<EventHeader>, Piece),
+    /// Where the rows of a read end.
+    NextPage(Box<crate::PageToken>),
     /// Between events: why the watch waits.
     Notice(Box<cutwater_api::Waiting>),
     /// The next event of a named subscription, and those after it, are of these queries.
@@ -388,7 +392,12 @@ impl Reply {
     /// Whether its request is known to have no further one.
     pub(super) fn is_last(&self) -> bool {
         match self {
-            Reply::Opened(_) | Reply::Sources(_) | Reply::Piece(..) | Reply::Notice(_) | Reply::Queries(_) => false,
+            Reply::Opened(_)
+            | Reply::Sources(_)
+            | Reply::Piece(..)
+            | Reply::Notice(_)
+            | Reply::Queries(_)
+            | Reply::NextPage(_) => false,
             Reply::Part { is_last, .. } => *is_last,
             _ => true,
         }

@@ -17,7 +17,7 @@ use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 
 use super::{
-    Reading, RedirectPolicy, Reply, RequestId, Shared, Watch,
+    QueryRead, Reading, RedirectPolicy, Reply, RequestId, Shared, Watch,
     calls::{self, Purpose},
     evaluators::{EvaluatorEvent, Evaluators},
     progress_timers::ProgressTimers,
@@ -69,9 +69,10 @@ impl Watches {
         request_id: RequestId,
         watch: Watch,
         reading: Option<Reading>,
+        read: Option<QueryRead>,
     ) {
         let context = &mut Context { io, shared, evaluators: &mut self.evaluators };
-        self.watches.insert(request_id, Box::new(WatchState::new(context, request_id, watch, reading)));
+        self.watches.insert(request_id, Box::new(WatchState::new(context, request_id, watch, reading, read)));
     }
 
     /// Checks an acknowledgement, and sends it to the registry if it passes.
@@ -125,6 +126,17 @@ impl Watches {
 
     pub(super) fn on_lookup(&mut self, io: &mut dyn Io, shared: &mut Shared, request_id: RequestId, reply: log::Reply) {
         self.update(io, shared, request_id, |watch, context| watch.on_lookup(context, reply));
+    }
+
+    pub(super) fn on_stable(
+        &mut self,
+        io: &mut dyn Io,
+        shared: &mut Shared,
+        request_id: RequestId,
+        source: SourceId,
+        reply: &log::Reply,
+    ) {
+        self.update(io, shared, request_id, |watch, _| watch.on_stable(source, reply));
     }
 
     pub(super) fn on_hold_noted(

@@ -345,7 +345,12 @@ fn a_tenants_questions_are_limited_before_any_log_is_asked() {
     let why = |tenant: &str| {
         let why =
             Why { tenant: tenant.into(), query: "q".into(), program: None, relation: None, row: Vec::new(), limit: 1 };
-        Request::Examine(Examine { asker: tenant.into(), question: Question::Why(why), cursor: None })
+        Request::Examine(Examine {
+            asker: tenant.into(),
+            question: Question::Why(why),
+            cursor: None,
+            at_least: Vec::new(),
+        })
     };
     let logs = cluster.layout.copies(Publisher::Registry);
     logs.iter().for_each(|&log| cluster.world.pause(log));

@@ -137,7 +137,15 @@ fn a_query_is_known_by_its_registration_and_belongs_to_its_tenant() {
     let (id, failure) = (QueryId(3), Some("too large".to_owned()));
     assert_eq!(
         lookup(&mut cluster, TENANT, "a"),
-        Some(Query { id, views: vec![ViewId(3)], acked: None, failure, acked_behind: Default::default(), ended: None })
+        Some(Query {
+            id,
+            views: vec![ViewId(3)],
+            acked: None,
+            failure,
+            acked_behind: Default::default(),
+            ended: None,
+            has_parameters: false
+        })
     );
     let rows = [QueryAttribute::Registered { name: "a", text: "two" }, QueryAttribute::Failed("too large")];
     cluster.until(|client| facts(client) == rows.map(|about| RegistryRow::Query { tenant: TENANT, id, about }));

@@ -313,6 +313,8 @@ pub enum Reply {
     Begun(SavedPart),
     /// The query is new, and has taken the place of another.
     Replaced(QueryId),
+    /// Nothing changed: a subscription would have had the query of this name, which has parameters.
+    HasParameters(String),
 }
 
 /// The first bytes of an answer.

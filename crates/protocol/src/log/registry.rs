@@ -364,6 +364,9 @@ pub struct Query {
     /// If it has failed after it had answers: the position of that entry, and a cut after which it has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ended: Option<(Position, Cut)>,
+    /// Whether it has any, so that it can only be read.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_parameters: bool,
 }
 
 /// All that the registry knows of a query.

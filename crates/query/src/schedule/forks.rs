@@ -192,8 +192,17 @@ impl Tenants {
             return;
         }
         let is_result = |event: &TenantEvent| {
-            use TenantEvent::{Changed, CutReached, Diffs, ReadCompleted, ReadSuspended};
-            matches!(event, Diffs(_) | Changed(_) | CutReached(_) | ReadSuspended(_) | ReadCompleted(_))
+            use TenantEvent::{Changed, CutReached, Diffs, PagePutOff, PageRead, ReadCompleted, ReadSuspended};
+            matches!(
+                event,
+                Diffs(_)
+                    | Changed(_)
+                    | CutReached(_)
+                    | ReadSuspended(_)
+                    | ReadCompleted(_)
+                    | PageRead(..)
+                    | PagePutOff(_)
+            )
         };
         if self.events.extract_if(earlier_events.., |event| !is_result(event)).count() > 0 {
             fork.shed_queries(&mut self.history);

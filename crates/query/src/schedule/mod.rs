@@ -387,6 +387,7 @@ impl Tenants {
             self.pool.put_back(task);
         } else {
             tenant.finish(task, &mut self.backlog, &mut self.history, &mut self.events)?;
+            self.upkeep.with_orders.extend(tenant.has_orders().then_some(id));
             if has_compiled {
                 tenant.fail_broken(self.revisions.network(), &mut self.history, &mut self.events);
             }

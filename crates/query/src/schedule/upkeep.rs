@@ -26,6 +26,8 @@ pub(super) struct Upkeep {
     long_histories: BTreeSet<TenantId>,
     /// Those that have had gaps or archived waits at their last review, or since.
     with_gaps: BTreeSet<TenantId>,
+    /// Those that keep answers in order, for pages.
+    pub(super) with_orders: BTreeSet<TenantId>,
 }
 
 /// What the evaluator reports of its tenants.
@@ -101,9 +103,23 @@ impl Tenants {
             .fold(Cut(u64::MAX), Cut::min)
     }
 
+    /// Frees the ordered answers that have not been read for some minutes, or do not fit.
+    fn retire_orders(&mut self, io: &mut dyn Io) {
+        let (since, mut retired) = (self.history.floor.max(self.backlog.released), Vec::new());
+        self.upkeep.with_orders.retain(|&id| {
+            let Some(tenant) = find(&mut self.tenants, &mut self.forks, id) else { return false };
+            retired.extend(tenant.retire_orders(since));
+            tenant.has_orders()
+        });
+        if !retired.is_empty() {
+            io.spawn_in_background(Box::new(move || drop(retired)));
+        }
+    }
+
     /// Lets the spools age, and holds each tenant's history to its quota. This is due once a second.
     pub(crate) fn maintain(&mut self, io: &mut dyn Io) -> io::Result<()> {
         self.backlog.spool.age();
+        self.retire_orders(io);
         // What is kept for slow readers, and for those that wait for a gap to end, must not hold anybody else back.
         if self.history.lacks_room()? {
             for tenant in self.tenants.values_mut() {

@@ -18,8 +18,10 @@ use std::{
 use cutwater_history::prefetch::{BATCH_DIFFS, prefetch};
 use cutwater_protocol::{
     Cut, Lineage, QueryId,
+    read::ReadRefusal,
     watch::{EndReason, Heartbeat, PIECE_BYTES, Reply, Request, Start, Subscription},
 };
+use cutwater_rows::Sign;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
 use foldhash::HashMap;
 
@@ -30,9 +32,10 @@ use self::{
     watch::{Admission, Next},
 };
 use crate::{
-    events::{ReadRequest, ReadResult, Requester, WatchKey},
+    events::{ReadRequest, ReadResult, Requester, SignedRows, WatchKey},
     ingest::Origin,
     schedule::Tenants,
+    tenant::Page,
     tenant_id::TenantId,
 };
 
@@ -177,6 +180,33 @@ impl Watches {
             }
         }
         self.schedule(key);
+    }
+
+    /// The same for a read of a page.
+    pub(crate) fn complete_page(
+        &mut self,
+        io: &mut dyn Io,
+        key: WatchKey,
+        (cut, page): (Cut, Result<Page, ReadRefusal>),
+        tenants: &mut Tenants,
+    ) {
+        match page {
+            _ if !self.watches.contains_key(&key) => {}
+            Ok(Page { rows, next }) => {
+                next.into_iter().for_each(|next| self.gateway(key).send(io, Reply::NextPage(key.id, next)));
+                let part = (!rows.is_empty()).then(|| SignedRows { query: 0, sign: Sign::Insert, rows: rows.into() });
+                let result = ReadResult { requester: Requester::Watch(key), cut, parts: Vec::from_iter(part) };
+                self.complete_read(io.now(), key, Some(result));
+            }
+            Err(refusal) => self.end(io, key, EndReason::Refused(refusal), tenants),
+        }
+    }
+
+    /// Has a watch's gateway ask anew, so that the tenant's diffs come first.
+    pub(crate) fn put_off(&mut self, io: &mut dyn Io, key: WatchKey, tenants: &mut Tenants) {
+        if self.watches.contains_key(&key) {
+            self.end(io, key, EndReason::Stalled, tenants);
+        }
     }
 
     /// A watch's read has to wait for a gap to end.

@@ -228,7 +228,11 @@ impl Watch {
                 return Ok(Admission::Accept(watch, None));
             }
             Start::Snapshot | Start::Answer | Start::StaleAnswer => {
-                return Ok(Admission::Accept(watch, Some((first, ReadRequest::Latest(ids)))));
+                let request = match subscription.read.as_deref() {
+                    Some(read) => ReadRequest::Page(ids, read.clone().into()),
+                    None => ReadRequest::Latest(ids),
+                };
+                return Ok(Admission::Accept(watch, Some((first, request))));
             }
             Start::Check(cut) => {
                 watch.state = State::Checking(cut);

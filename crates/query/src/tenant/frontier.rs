@@ -123,12 +123,22 @@ impl Tenant {
             input.mode = Mode::Fork(Box::new(self.fork_input(without, backlog)));
             return self.lend_engine(backlog, input, output);
         }
-        self.take_reads(false, history, &mut input, &mut output, events);
+        let is_commit_due = !self.removed.is_empty() || pending.is_some_and(|it| it <= limit);
+        let has_own_work = is_commit_due && self.staged_ahead <= Some(limit) || !self.uncompiled.is_empty();
+        if !(std::mem::take(&mut self.has_read_pages) && has_own_work) {
+            self.take_reads(false, history, &mut input, &mut output, events);
+        }
+        if !input.pages.is_empty() {
+            let read = self.views.iter().filter(|(_, state)| state.read_from(self.cut) == Some(self.cut));
+            let public = read.filter(|(view, _)| backlog.public_views.contains_key(view));
+            input.replays.extend(public.map(|(&view, _)| backlog.replay(view, self.cut, self.cut)));
+            self.has_read_pages = true;
+            return self.lend_engine(backlog, input, output);
+        }
         input.texts = self.uncompiled.iter().map(|(&(_, query), text)| (query, text.clone())).collect();
         (input.plan_bytes, input.plan_quota) = (self.plan_bytes, self.quotas.memory as usize);
         let has_other_work = input.reads.len() + input.texts.len() > 0;
-        let wants_commit = has_other_work || !self.removed.is_empty() || pending.is_some_and(|it| it <= limit);
-        let commits = wants_commit && self.staged_ahead <= Some(limit);
+        let commits = (has_other_work || is_commit_due) && self.staged_ahead <= Some(limit);
         if commits {
             // The floor may be waiting for an answer of a tenant that is too slow to hold it otherwise.
             let floor = history.floor.max(backlog.sealed.min(backlog.released));
@@ -289,7 +299,7 @@ impl Tenant {
     ) {
         let mut counted = BTreeSet::new();
         let enough = input.read_bytes + READ_BYTES.min(self.quotas.memory.max(1) as usize);
-        while input.read_bytes < enough {
+        while input.read_bytes < enough && !input.pages.is_full() {
             let reads = if of_saves { &mut self.saves } else { &mut self.pending_reads };
             let Some(due) = reads.first_entry().filter(|due| due.key().0.max(history.start) <= self.cut) else {
                 return;
@@ -303,7 +313,7 @@ impl Tenant {
                 }
             }
             let (ids, not_before) = match &request {
-                ReadRequest::Latest(ids) => (ids, self.cut),
+                ReadRequest::Latest(ids) | ReadRequest::Page(ids, _) => (ids, self.cut),
                 ReadRequest::AsOf(ids) => (ids, requested),
                 ReadRequest::Progress(_) | ReadRequest::Combined(..) => {
                     if let Requester::Watch(key) = requester {
@@ -317,6 +327,7 @@ impl Tenant {
             let (gaps, cut) = (self.suspensions.gaps_of(ids), first.max(not_before));
             let cut = match (&request, requester) {
                 (ReadRequest::Latest(_), _) => Some(gaps.last_outside(cut)).filter(|&cut| cut >= first),
+                (ReadRequest::Page(..), _) => Some(cut).filter(|&cut| !gaps.contains(cut)),
                 // Only an evaluator that has missed a gap can have served such a cursor.
                 (_, Requester::Save(pin)) if self.suspensions.marks_at(pin.query, requested) == Marks::All => {
                     self.give_up(pin, Refusal::Final);
@@ -332,6 +343,10 @@ impl Tenant {
                 self.suspensions.reads.insert((requested, requester), request);
                 continue;
             };
+            if let (ReadRequest::Page(_, read), Requester::Watch(key)) = (&request, requester) {
+                self.take_page((key, ids[0], read.clone()), history, &mut input.pages);
+                continue;
+            }
             let mut read = AsOfRead { queries: Vec::with_capacity(ids.len()), ..AsOfRead::new(requester, cut) };
             for (&id, query) in ids.iter().zip(queries) {
                 let since = history.diffs.change(id, cut, self.cut);

@@ -14,6 +14,8 @@ mod fork;
 mod frontier;
 mod kept;
 mod mode;
+mod order;
+mod pages;
 mod past;
 mod pins;
 mod publish;
@@ -56,6 +58,7 @@ pub(crate) use self::{
     compiled::{Compiler, QueryText},
     fork::Fork,
     frontier::Step,
+    order::Page,
     past::sorted,
     pins::Pins,
     query::Query,
@@ -93,6 +96,9 @@ pub(crate) struct Tenant {
     /// The reads that wait for their cut: those of watches, and those of answers to be saved.
     pending_reads: Reads,
     saves: Reads,
+    orders: pages::Orders,
+    /// Whether its last task was for pages.
+    has_read_pages: bool,
     pub(crate) suspensions: Suspensions,
     pub(crate) pins: Pins,
     /// What its quota of history is to take once some pins are archived.
@@ -175,6 +181,8 @@ impl Tenant {
             queries: IndexMap::default(),
             pending_reads: BTreeMap::new(),
             saves: BTreeMap::new(),
+            orders: Default::default(),
+            has_read_pages: false,
             suspensions: Suspensions::default(),
             pins: Pins::default(),
             trim: None,

@@ -54,6 +54,7 @@ impl Tenant {
         self.set_affordable_sizes(engine.affordable_sizes(), output.reached, backlog);
         self.usage = engine.usage();
         self.state.end(engine);
+        self.finish_pages(input.cut, input.pages, events);
         self.record(usize::MAX, &mut output.diffs, history, events);
         let has_skipped = matches!(input.mode, Mode::Skip(..));
         if let Mode::Skip(_, Some(switch)) | Mode::Switch(switch) = input.mode {

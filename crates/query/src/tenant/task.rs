@@ -26,6 +26,7 @@ use super::{
     compiled::{CompiledQuery, Failure, QueryText},
     diff::{Diff, rows_of_sign},
     mode::Mode,
+    pages::Pages,
 };
 use crate::{
     backlog::Interests,
@@ -95,6 +96,8 @@ pub(crate) struct TaskInput {
     /// The size of those that it has.
     pub(crate) plan_bytes: usize,
     pub(crate) reads: Vec<AsOfRead>,
+    /// With any of these, it applies no cut.
+    pub(super) pages: Pages,
     pub(crate) removed: Vec<QueryId>,
     /// The views whose rows are to be forgotten.
     pub(crate) closed: Vec<ViewId>,
@@ -203,6 +206,9 @@ impl Task {
     /// Whether all that it does without a meter takes little time.
     fn is_light(&self) -> bool {
         let TaskInput { texts, starts, removed, public_views, replays, .. } = &self.input;
+        if !self.input.pages.is_empty() {
+            return self.own_bytes() <= LIGHT_BYTES && replays.iter().all(|(pin, _)| pin.is_recent());
+        }
         let has_few_operations = texts.is_empty() && starts.len() + removed.len() <= LIGHT_QUERIES;
         let builds_no_large_index = |(_, rows): &(_, PublicView)| {
             rows.held() as u64 <= LIGHT_ROWS || starts.is_empty() && rows.has_complete_indexes()
@@ -267,6 +273,11 @@ impl Task {
         self.read_all()?;
         if !self.input.texts.is_empty() {
             return Ok(false);
+        }
+        if !self.input.pages.is_empty() {
+            self.input.pin_public_views(self.input.cut)?;
+            self.output.reached = self.input.cut;
+            return self.input.pages.serve(&self.engine, self.input.cut, fuel);
         }
         match self.input.mode {
             Mode::Fork(ref fork) => self.output.fork = Some((fork.copy_engine(&self.engine)?, fork.without.clone())),
@@ -391,12 +402,7 @@ impl Task {
             engine.share(view.0, &rows);
         }
         input.public_cuts.extract_if(..=cut, |_, _| true).for_each(drop);
-        for (pin, flips) in &mut input.replays {
-            pin.advance(cut.0, |after, take| {
-                flips.drain_through(Cut(after), |_| {})?;
-                flips.drain_through(cut, take)
-            })?;
-        }
+        input.pin_public_views(cut)?;
         engine.advance_public(cut.0);
         self.stage_rows(cut)?;
         let Task { engine, input, output, .. } = self;
@@ -457,6 +463,16 @@ impl Task {
 }
 
 impl TaskInput {
+    /// Makes their versions at a cut readable.
+    fn pin_public_views(&mut self, cut: Cut) -> io::Result<()> {
+        self.replays.iter_mut().try_for_each(|(pin, flips)| {
+            pin.advance(cut.0, |after, take| {
+                flips.drain_through(Cut(after), |_| {})?;
+                flips.drain_through(cut, take)
+            })
+        })
+    }
+
     fn assert_fits_mode(&self) {
         let TaskInput { cut, through, first_commit, starts, removed, changes, public_views, .. } = self;
         let commits_nothing = through == cut

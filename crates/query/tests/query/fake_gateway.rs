@@ -18,6 +18,7 @@ pub struct FakeGateway {
     pub links: BTreeMap<NodeId, Link>,
     pub heartbeats: BTreeMap<NodeId, Heartbeat>,
     pub watches: Vec<WatchLog>,
+    pub next_pages: BTreeMap<WatchId, bytes::Bytes>,
     pub watermarks: Vec<Watermark>,
 }
 
@@ -97,6 +98,7 @@ impl Role for FakeGateway {
         for reply in decode_positional::<Vec<Reply>>(&message)? {
             match reply {
                 Reply::Suspended(..) | Reply::Held(..) | Reply::Behind(..) => {}
+                Reply::NextPage(id, next) => _ = self.next_pages.insert(id, next),
                 Reply::Probed(_) => unreachable!("it sends no probe"),
                 Reply::Heartbeat(heartbeat) => _ = self.heartbeats.insert(link.peer, heartbeat),
                 Reply::Accepted(id, tenant) => {

@@ -317,6 +317,7 @@ impl Harness {
             credit: 1,
             min_piece_bytes: PIECE_BYTES,
             takes_chunks: true,
+            read: None,
             partial: None,
             span: None,
         }
@@ -343,6 +344,11 @@ impl Harness {
     /// Those that have come since this was last asked.
     pub fn watermarks(&mut self) -> Vec<Watermark> {
         self.world.with(GATEWAY, |gateway: &mut FakeGateway, _| std::mem::take(&mut gateway.watermarks))
+    }
+
+    /// Where the rows of a read have ended, if more follow.
+    pub fn next_page(&self, read: WatchId) -> Option<bytes::Bytes> {
+        self.world.role::<FakeGateway>(GATEWAY).next_pages.get(&read).cloned()
     }
 
     pub fn cancel(&mut self, watch: WatchId) {

@@ -9,6 +9,7 @@ mod forks;
 mod harness;
 mod isolation;
 mod random;
+mod reads;
 mod registry;
 mod restarts;
 mod standby;

@@ -198,6 +198,7 @@ fn an_acknowledged_answer_is_saved_in_pages_so_that_the_floor_can_pass_it() {
             credit: 1 << 20,
             min_piece_bytes: PIECE_BYTES,
             takes_chunks: true,
+            read: None,
             partial: None,
             span: None,
         };

@@ -317,7 +317,8 @@ impl Run {
         (asker, cursor): (&str, Cursor),
         question: Question,
     ) -> Result<T, ErrorCode> {
-        let request = Request::Examine(Examine { asker: asker.to_owned(), question, cursor: Some(cursor) });
+        let request =
+            Request::Examine(Examine { asker: asker.to_owned(), question, cursor: Some(cursor), at_least: Vec::new() });
         loop {
             let (exchange, mut document) = (Exchange::open(&self.cluster, rng, request.clone()), Vec::new());
             let deadline = self.cluster.now() + Duration::from_secs(35);

@@ -177,7 +177,12 @@ impl Symbols {
 
     /// Whether a text has a word.
     pub fn contains(&self, text: &[u8]) -> bool {
-        self.find(text, hash(&self.hasher, text)).is_some()
+        self.word_of(text).is_some()
+    }
+
+    /// That word.
+    pub fn word_of(&self, text: &[u8]) -> Option<u32> {
+        self.find(text, hash(&self.hasher, text))
     }
 
     /// The length of the longest text that it has ever had.

@@ -219,12 +219,14 @@ fn event_without_id(kind: &str, data: &impl serde::Serialize) -> Vec<u8> {
 pub(crate) struct AnswerEncoder {
     /// Until the first piece.
     pub(crate) headers: Option<Arc<HeaderEncoder>>,
+    /// Only a page has this member.
+    pub(crate) next: Option<Option<String>>,
     rows: RowEncoder,
 }
 
 impl AnswerEncoder {
-    pub(crate) fn new(headers: Arc<HeaderEncoder>) -> Self {
-        AnswerEncoder { headers: Some(headers), rows: RowEncoder::default() }
+    pub(crate) fn new(headers: Arc<HeaderEncoder>, is_page: bool) -> Self {
+        AnswerEncoder { headers: Some(headers), next: is_page.then_some(None), rows: RowEncoder::default() }
     }
 
     /// Renders a piece until that is done, or the text is long enough.
@@ -233,6 +235,7 @@ impl AnswerEncoder {
         if let Some(headers) = self.headers.take() {
             write!(out, "{{\"cursor\":\"{}\",", piece.header.cursor).expect("a vector takes any write");
             headers.put(&mut out, &piece.header);
+            self.next.take().iter().for_each(|next| put_member(&mut out, "next", next));
             out.extend_from_slice(b",\"rows\":[");
         }
         while !piece.is_done && !self.rows.render(&mut out, limit_bytes) {

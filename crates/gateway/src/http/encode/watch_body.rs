@@ -26,7 +26,7 @@ use super::{
     headers::HeaderEncoder,
 };
 use crate::{
-    Reading, Refusal, Reply, Request, Watch,
+    QueryRead, Reading, Refusal, Reply, Request, Watch,
     cursor::Scope,
     http::{AppState, extract::Expiry, limits::Window, role_handle::PendingRequest},
 };
@@ -51,15 +51,10 @@ struct WatchReceiver {
 impl WatchReceiver {
     async fn open(
         app: &Arc<AppState>,
-        watch: Watch,
-        reading: Option<Reading>,
+        tenant: String,
+        request: Request,
         window: Window,
     ) -> Result<(Self, Arc<HeaderEncoder>), Refusal> {
-        let tenant = watch.tenant.clone();
-        let request = match reading {
-            Some(reading) => Request::ReadSubscription(watch, reading.into()),
-            None => Request::Watch(watch),
-        };
         let (request, mut replies) = app.role.stream(&tenant, request);
         match replies.recv().await.unwrap_or(Reply::Interrupted) {
             Reply::Opened(sources) => Ok((
@@ -112,9 +107,19 @@ pub(crate) struct AnswerBody {
 }
 
 impl AnswerBody {
-    pub(crate) async fn open(app: &Arc<AppState>, watch: Watch, window: Window) -> Result<Self, Refusal> {
-        let (receiver, headers) = WatchReceiver::open(app, watch, None, window).await?;
-        Ok(AnswerBody { receiver, encoder: AnswerEncoder::new(headers), has_last_piece: false })
+    pub(crate) async fn open(
+        app: &Arc<AppState>,
+        watch: Watch,
+        read: Option<QueryRead>,
+        window: Window,
+    ) -> Result<Self, Refusal> {
+        let (tenant, is_page) = (watch.tenant.clone(), read.is_some());
+        let request = match read {
+            Some(read) => Request::ReadQuery(watch, read.into()),
+            None => Request::Watch(watch),
+        };
+        let (receiver, headers) = WatchReceiver::open(app, tenant, request, window).await?;
+        Ok(AnswerBody { receiver, encoder: AnswerEncoder::new(headers, is_page), has_last_piece: false })
     }
 }
 
@@ -129,6 +134,10 @@ impl Body for AnswerBody {
             None if *has_last_piece => return Poll::Ready(None),
             None => match ready!(receiver.poll_reply(context, encoder.headers.as_mut())) {
                 Reply::Piece(header, piece) => PartialPiece::new(header, piece),
+                Reply::NextPage(token) => {
+                    encoder.next = Some(Some(token.to_string()));
+                    return self.poll_frame(context);
+                }
                 // An error aborts the connection, so that part of an answer cannot be taken for all of it.
                 _ => return Poll::Ready(Some(Err(io::ErrorKind::Interrupted.into()))),
             },
@@ -161,7 +170,12 @@ impl EventBody {
     ) -> Result<Self, Refusal> {
         let is_for_operator = watch.tenant == cutwater_topology::Shard::OPERATOR;
         let (queries, lease) = (watch.queries.clone(), reading.as_ref().and_then(|reading| reading.lease));
-        let (receiver, headers) = WatchReceiver::open(&app, watch, reading, window).await?;
+        let tenant = watch.tenant.clone();
+        let request = match reading {
+            Some(reading) => Request::ReadSubscription(watch, reading.into()),
+            None => Request::Watch(watch),
+        };
+        let (receiver, headers) = WatchReceiver::open(&app, tenant, request, window).await?;
         let (now, opened) = (Instant::now(), SystemTime::now());
         let expires = now + expiry.at.duration_since(opened).unwrap_or_default();
         let timer = Box::pin(sleep_until(expires.min(now + KEEP_ALIVE)));

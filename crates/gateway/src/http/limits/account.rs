@@ -12,7 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{
     Capacity, max_connections,
-    rate::{REQUEST_BYTES, RateLimiter},
+    rate::{READ_BYTES, REQUEST_BYTES, RateLimiter},
 };
 use crate::{QuotaShare, Refusal, http::request_token, quota_counter::QuotaCounter};
 
@@ -153,9 +153,9 @@ impl Account {
         self.grown_buffers.take(Vec::new()).map_err(refusal)
     }
 
-    /// Waits until the subject's rate allows a request whose target has this length.
-    pub(crate) async fn admit_request(&self, target_bytes: usize) -> Result<(), Refusal> {
-        self.throttle(REQUEST_BYTES + target_bytes).await
+    /// Waits until the subject's rate allows a request whose target has this length. Reads share their calls to the logs, and count for less.
+    pub(crate) async fn admit_request(&self, target_bytes: usize, is_read: bool) -> Result<(), Refusal> {
+        self.throttle(if is_read { READ_BYTES } else { REQUEST_BYTES } + target_bytes).await
     }
 
     /// A source has no rate: its log bounds what it has in flight.
@@ -320,7 +320,7 @@ mod tests {
     async fn burst(accounts: &Accounts, subject: &str, requests: usize) -> Vec<Result<Duration, Option<&'static str>>> {
         let (account, began) = (account(accounts, subject), Instant::now());
         let request =
-            async || account.admit_request(0).await.map(|()| began.elapsed()).map_err(|refusal| refusal.limit);
+            async || account.admit_request(0, false).await.map(|()| began.elapsed()).map_err(|refusal| refusal.limit);
         tokio::task::unconstrained(join_all((0..requests).map(|_| request()))).await
     }
 
@@ -435,7 +435,10 @@ mod tests {
         accounts.set_quotas(&table);
         for (subject, is_admitted) in [("operator", true), ("monitor", true), ("tenant:ann", false)] {
             let account = account(&accounts, subject);
-            assert_eq!([account.admit_connection().is_ok(), account.admit_request(0).await.is_ok()], [is_admitted; 2]);
+            assert_eq!(
+                [account.admit_connection().is_ok(), account.admit_request(0, false).await.is_ok()],
+                [is_admitted; 2]
+            );
         }
     }
 
@@ -444,7 +447,7 @@ mod tests {
         let accounts = accounts();
         let connected = account(&accounts, "tenant:ann");
         for tenant in 0..10_000 {
-            account(&accounts, &format!("tenant:{tenant}")).admit_request(0).await.unwrap();
+            account(&accounts, &format!("tenant:{tenant}")).admit_request(0, false).await.unwrap();
             advance(Duration::from_millis(1)).await;
         }
         assert!(accounts.by_subject.lock().unwrap().len() < 100);

@@ -18,6 +18,8 @@ use tokio::time::{Instant, sleep_until};
 
 /// This many bytes of a target or a body count as one more request, as the registry's work grows with them.
 pub(super) const REQUEST_BYTES: usize = 512;
+/// What the read of a query counts for, beside its target and its body.
+pub(super) const READ_BYTES: usize = 32;
 /// How much unused time may be saved, and then spent at once.
 const BURST: Duration = Duration::from_millis(250);
 /// A request that would have to wait longer is refused. By default that leaves room for all of a tenant's streams, twice over.

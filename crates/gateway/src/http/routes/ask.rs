@@ -4,20 +4,22 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use axum::{body::Body, extract::State, http::request::Parts, response::Response};
 use cutwater_api::{Ask, Asked, ErrorCode, Subject};
-use cutwater_protocol::{examine::Question, log::Transaction};
+use cutwater_protocol::{Position, examine::Question, log::Transaction};
 use cutwater_topology::{Audience, Catalog, Network, Shard, SourceId, View};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use super::{inside::examine, revisions::confirm_refusal};
+use super::{inside::examine, read::positions, revisions::confirm_refusal};
 use crate::{
     Cursor, Refusal,
     http::{
         AppState, decode,
         decode::BodyKind,
         extract::{Caller, connection},
+        history,
         problem::HttpError,
     },
+    role::sources_of,
 };
 
 /// The operator's largest question, as JSON.
@@ -50,35 +52,61 @@ pub(super) async fn ask(
     expiry.check()?;
     let seen = app.catalog();
     let (catalog, is_operator) = (seen.clone(), asker == Shard::OPERATOR);
-    match account.run_blocking(move || parse(&catalog, is_operator, &body)).await {
-        Ok((question, cursor)) => Ok(examine(&app, (asker, &account, expiry), question, cursor).await?),
-        Err(error) => Err(confirm_refusal((&app, &account), &seen, error).await),
-    }
+    let Parsed { question, cursor, at_least, history } =
+        match account.run_blocking(move || parse(&catalog, is_operator, &body)).await {
+            Ok(parsed) => parsed,
+            Err(error) => return Err(confirm_refusal((&app, &account), &seen, error).await),
+        };
+    let given = Vec::from_iter(at_least.iter().filter_map(|&(source, position)| Some((source, position?))));
+    history::check(&app, &given, history.as_deref(), true).await?;
+    Ok(examine(&app, (asker, &account, expiry), question, (cursor, at_least)).await?)
 }
 
-/// The question, and its cursor.
-fn parse(catalog: &Catalog, is_operator: bool, body: &[u8]) -> Result<(Question, Option<String>), HttpError> {
+/// A question, and what settles its cut.
+struct Parsed {
+    question: Question,
+    cursor: Option<String>,
+    /// As in [`Examine`](crate::Examine).
+    at_least: Vec<(SourceId, Option<Position>)>,
+    history: Option<String>,
+}
+
+fn parse(catalog: &Catalog, is_operator: bool, body: &[u8]) -> Result<Parsed, HttpError> {
     let bad_body = |detail: String| Refusal::new(ErrorCode::BadBody, detail);
-    let Ask { rules, suppose, cursor } = serde_json::from_slice(body).map_err(|error| bad_body(error.to_string()))?;
+    let Ask { rules, suppose, cursor, at_least, history, stale } =
+        serde_json::from_slice(body).map_err(|error| bad_body(error.to_string()))?;
     let network = &**catalog.network();
     let then = cursor.as_deref().and_then(|cursor| network_at(catalog, cursor)).unwrap_or(network);
-    let question = match (rules, suppose) {
+    if cursor.is_some() && !at_least.is_empty() {
+        return Err(bad_body("give either `cursor` or `at_least`".to_owned()).into());
+    }
+    let (question, views) = match (rules, suppose) {
         (Some(text), None) => {
             // What has been taken from tenants is closed to their new queries at once, at any cut.
             let judge = if is_operator { then } else { network };
-            judge.compile_new_query(&text, is_operator).map_err(HttpError::bad_query)?;
+            let (plan, views) = judge.compile_new_query(&text, is_operator).map_err(HttpError::bad_query)?;
+            if plan.parameters().is_some() {
+                let why = "a question has no `.param`; put constants in their places, or register it and read it";
+                return Err(Refusal::new(ErrorCode::HasParameters, why).into());
+            }
             if !is_operator {
                 check_no_view_was_wider(then, network, &text)?;
             }
-            Question::Ask(text)
+            (Question::Ask(text), views)
         }
         (None, Some(Transactions(all))) if is_operator => {
-            Question::Suppose(all.iter().map(|(name, json)| transaction(then, name, json)).collect::<Result<_, _>>()?)
+            let all = all.iter().map(|(name, json)| transaction(then, name, json)).collect::<Result<_, _>>()?;
+            (Question::Suppose(all), network.views.keys().copied().collect())
         }
         (None, Some(_)) => return Err(Refusal::new(ErrorCode::Forbidden, "only the operator may `suppose`").into()),
         _ => return Err(bad_body("give either `rules` or `suppose`".to_owned()).into()),
     };
-    Ok((question, cursor))
+    let mut at_least =
+        Vec::from_iter(positions(network, &at_least)?.into_iter().map(|(source, it)| (source, Some(it))));
+    if !stale && cursor.is_none() && at_least.is_empty() {
+        at_least.extend(sources_of(catalog, &views).into_iter().map(|source| (source, None)));
+    }
+    Ok(Parsed { question, cursor, at_least, history })
 }
 
 fn check_no_view_was_wider(then: &Network, now: &Network, text: &str) -> Result<(), Refusal> {

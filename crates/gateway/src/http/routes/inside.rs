@@ -11,12 +11,14 @@ use axum::{
 use cutwater_api::{ErrorCode, Explanation, RelationRows, Subject, TenantQuery, Why};
 use cutwater_datalog::MAX_COLUMNS;
 use cutwater_plan::Constant;
+use cutwater_protocol::Position;
 use cutwater_protocol::{
     examine,
     examine::Question,
     log::{QueryName, RegisteredQuery},
 };
 use cutwater_topology::Shard;
+use cutwater_topology::SourceId;
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -78,7 +80,7 @@ pub(super) async fn explain_row(
     }
     let row = row.iter().map(constant).collect::<Result<_, _>>()?;
     let question = Question::Why(examine::Why { tenant, query, program, relation, row, limit });
-    Ok(examine(&app, (asker, &owner.account, owner.expiry), question, cursor).await?)
+    Ok(examine(&app, (asker, &owner.account, owner.expiry), question, (cursor, Vec::new())).await?)
 }
 
 fn constant(value: &serde_json::Value) -> Result<Constant, Refusal> {
@@ -112,7 +114,13 @@ pub(super) async fn read_relation(
     PathParameter((node, relation)): PathParameter<(String, String)>,
     QueryString(CutParameter { cursor }): QueryString<CutParameter>,
 ) -> Result<Response, HttpError> {
-    Ok(examine(&app, (Shard::OPERATOR.to_owned(), &account, expiry), Question::Show { node, relation }, cursor).await?)
+    Ok(examine(
+        &app,
+        (Shard::OPERATOR.to_owned(), &account, expiry),
+        Question::Show { node, relation },
+        (cursor, Vec::new()),
+    )
+    .await?)
 }
 
 /// An examiner's document, as a response. A refusal after the first part aborts the connection.
@@ -120,10 +128,11 @@ pub(super) async fn examine(
     app: &AppState,
     (asker, account, expiry): (String, &Account, Expiry),
     question: Question,
-    cursor: Option<String>,
+    (cursor, at_least): (Option<String>, Vec<(SourceId, Option<Position>)>),
 ) -> Result<Response, Refusal> {
     let cursor = cursor.map(|cursor| cursor.parse()).transpose()?;
-    let (request, replies) = app.role.stream(&asker.clone(), Request::Examine(Examine { asker, question, cursor }));
+    let (request, replies) =
+        app.role.stream(&asker.clone(), Request::Examine(Examine { asker, question, cursor, at_least }));
     let (first, rest) = Document { request, replies, window: account.page_window()? }.next_part().await?;
     expiry.check()?;
     let body = if rest.is_none() {

@@ -10,6 +10,7 @@ mod metrics;
 mod openapi;
 mod programs;
 mod queries;
+mod read;
 mod removals;
 mod revisions;
 mod revocations;
@@ -43,6 +44,7 @@ fn api() -> OpenApiRouter<Arc<AppState>> {
         .routes(routes!(queries::list_views))
         .routes(routes!(queries::acknowledge))
         .routes(routes!(watch::read_answer))
+        .routes(routes!(read::read_query))
         .routes(routes!(watch::watch_queries))
         .routes(routes!(ask::ask))
         .routes(routes!(

@@ -12,7 +12,7 @@ use cutwater_api::{
     Acknowledgement, ErrorCode, NameVersion, Query, QueryWarnings,
     status::{Column, View},
 };
-use cutwater_datalog::{Diagnostic, Diagnostics, File, query_warnings};
+use cutwater_datalog::{Diagnostic, Diagnostics, File, has_parameters, query_warnings, scan_warning};
 use cutwater_plan as plan;
 use cutwater_protocol::{QueryId, log::QueryVersion};
 use cutwater_topology::{Audience, Network, Shard};
@@ -137,8 +137,12 @@ pub(super) async fn register_query(
     // Rendering the errors is slow too.
     let check = move || {
         let text = text(&body).map_err(HttpError::bad_query)?;
+        let is_operator = tenant == Shard::OPERATOR;
         let request = Request::register(&network, tenant, query, text.clone()).map_err(HttpError::bad_query)?;
-        Ok::<_, HttpError>((request, first_few(query_warnings(&text).into_iter().map(rule_error).collect())))
+        let prepared = has_parameters(&text).then(|| network.compile_query(&text, is_operator).ok()).flatten();
+        let warnings =
+            prepared.and_then(|(plan, _)| scan_warning(&text, &plan)).into_iter().chain(query_warnings(&text));
+        Ok::<_, HttpError>((request, first_few(warnings.map(rule_error).collect())))
     };
     let (request, warnings) = match owner.account.run_blocking(check).await {
         Ok(checked) => checked,

@@ -257,7 +257,7 @@ pub(super) async fn preview(
     let next = account.run_blocking(move || catalog.successor(catalog.network(), &network)).await.map_err(refusal)?;
     let dropped = dropped_facts(&app, &present, &next).await;
     let question = Question::Preview(Box::new(Definition::clone(&next.definition)), dropped);
-    Ok(examine(&app, (Shard::OPERATOR.to_owned(), &account, expiry), question, None).await?)
+    Ok(examine(&app, (Shard::OPERATOR.to_owned(), &account, expiry), question, (None, Vec::new())).await?)
 }
 
 fn bad_body(error: serde_json::Error) -> Refusal {
@@ -429,6 +429,7 @@ mod tests {
                 acked: None,
                 failure: None,
                 acked_behind: Default::default(),
+                has_parameters: false,
                 ended: None,
             },
         };

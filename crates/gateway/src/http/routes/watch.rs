@@ -43,7 +43,7 @@ pub(super) struct AnswerParameters {
     /// What came with those positions. One that a restore has undone is refused.
     #[param(value_type = Option<Vec<String>>, explode = false)]
     history: Option<String>,
-    /// With `ok`, the answer is of the latest cut that is ready. Without, it waits up to 30 s for the cluster's latest cut.
+    /// With `ok`, the answer is of the latest cut that is ready. Without that or `at_least`, it waits up to 30 s for every write that has been acknowledged.
     #[param(inline)]
     stale: Option<Consent>,
     /// With `ok`, the operator's answer comes while single tenants wait for a failed program. Their rows stay as they were, and `behind` names them.
@@ -90,7 +90,7 @@ pub(super) async fn read_answer(
         progress: Duration::MAX,
         window: window.bytes,
     };
-    let body = AnswerBody::open(&app, watch, window.clone()).await?;
+    let body = AnswerBody::open(&app, watch, None, window.clone()).await?;
     expiry.check()?;
     Ok(([(header::CONTENT_TYPE, "application/json")], coding.respond(window, body)).into_response())
 }

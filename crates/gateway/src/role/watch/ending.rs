@@ -26,6 +26,10 @@ impl WatchState {
                 "one of the queries has no answer at this cursor, as a program that it reads had failed; acknowledge \
                  each query at a cursor of its own stream",
             )),
+            EndReason::InGap if self.read.is_some() => Err(Refusal::new(
+                ErrorCode::Unavailable,
+                "a program that the query reads has failed, and a read has no earlier rows",
+            )),
             EndReason::InGap => Err(Refusal::new(
                 ErrorCode::Unavailable,
                 "a program that the query reads has failed, and no earlier answer is within the retention",
@@ -35,6 +39,7 @@ impl WatchState {
                 self.request.queries[query]
             ))),
             EndReason::Mixes(query, why) => Err(Refusal::new(ErrorCode::MixesTenants, self.not_partial(query, &why))),
+            EndReason::Refused(refusal) => Err(refusal.into()),
             EndReason::Checked | EndReason::Reached(_) | EndReason::CutShort(_) => unreachable!("that is no refusal"),
             _ if is_check => {
                 Err(Refusal::new(ErrorCode::Unavailable, "one of the queries has just ended; send the request again"))

@@ -87,6 +87,7 @@ impl WatchState {
                         || !self.at_least().is_empty() => {}
                 watch::Reply::Accepted(..) => self.open(context.shared),
                 watch::Reply::Behind(_, told) => self.behind.as_mut().expect("a partial watch").later.push_back(told),
+                watch::Reply::NextPage(_, next) => self.read.as_mut().expect("a read").next = Some(next),
                 watch::Reply::Suspended(_, since, obstacle) => {
                     if self.request.notices && self.waits_since.replace(since).is_none() {
                         self.open(context.shared);
@@ -145,6 +146,7 @@ impl WatchState {
             let sources = self.follow(&revision);
             context.shared.replies.push((self.request_id, Reply::Sources(sources)));
         }
+        self.announce_page(context, piece.cut);
         let answered = piece.last && self.start == Start::Answer;
         self.is_within_event = !piece.last;
         self.waits_since.take_if(|since| piece.kind != PieceKind::Progress || piece.cut >= *since);

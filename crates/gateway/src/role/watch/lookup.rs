@@ -12,7 +12,7 @@ use cutwater_protocol::{
 use super::{Context, Stage, WatchState, resume::AckedCursor};
 use crate::{
     Refusal,
-    role::{WatchStart, calls, calls::Purpose, cuts::Cuts},
+    role::{WatchStart, calls, calls::Purpose, cuts::Cuts, rounds::Question},
 };
 
 /// The pause between two lookups for a failure.
@@ -61,14 +61,22 @@ impl WatchState {
         if let Some(reader) = &mut self.reader {
             return reader.look_up(context, self.request_id);
         }
-        let request = log::Request::Lookup { tenant: self.request.tenant.clone(), names: self.request.queries.clone() };
-        context.shared.call(context.io, self.request_id, Purpose::Lookup, request);
+        let (tenant, names) = (self.request.tenant.clone(), self.request.queries.clone());
+        if self.is_answer() {
+            return context.shared.rounds.ask(Question::Lookup(tenant, names), self.request_id);
+        }
+        context.shared.call(context.io, self.request_id, Purpose::Lookup, log::Request::Lookup { tenant, names });
     }
 
     /// Has the cut log confirm the history of what the lookup has found.
     pub(super) fn confirm(&mut self, context: &mut Context, found: Vec<Option<Query>>) {
+        if self.is_answer() {
+            self.freshen(context.shared, &found);
+            context.shared.rounds.ask(Question::Tip, self.request_id);
+        } else {
+            context.shared.call(context.io, self.request_id, Purpose::Lookup, log::Request::Tip);
+        }
         self.stage = Stage::Confirming(found);
-        context.shared.call(context.io, self.request_id, Purpose::Lookup, log::Request::Tip);
     }
 
     fn on_confirmed(&mut self, context: &mut Context, tip: &Tip, found: Vec<Option<Query>>) -> Result<(), Refusal> {
@@ -85,6 +93,7 @@ impl WatchState {
         if self.opened {
             return Ok(());
         }
+        self.check_page(cuts, tip)?;
         self.settle_start(cuts, tip, acked)?;
         self.reader.iter_mut().for_each(|reader| reader.needs_locating = true);
         self.finish_replay(cuts);
@@ -105,6 +114,9 @@ impl WatchState {
             if let Some(reason) = &query.failure {
                 let name = &self.request.queries[index];
                 return Err(Refusal::new(ErrorCode::QueryFailed, format!("the query `{name}` has failed: {reason}")));
+            }
+            if query.has_parameters && self.read.is_none() {
+                return Err(calls::has_parameters(&self.request.queries[index]));
             }
             queries.push(query);
         }

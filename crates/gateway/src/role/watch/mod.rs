@@ -17,6 +17,7 @@ mod ending;
 mod events;
 mod held;
 mod lookup;
+mod read;
 mod reader;
 mod resume;
 mod snapshots;
@@ -34,7 +35,8 @@ use cutwater_runtime::{Instant, Io, NodeId};
 use cutwater_topology::{Publisher, RevisionId, Shard, SourceId, ViewId};
 
 pub(super) use self::acknowledge::{Ack, AckTarget};
-use self::{behind::BehindState, reader::Reader, snapshots::Snapshots};
+pub use self::read::QueryRead;
+use self::{behind::BehindState, read::ReadState, reader::Reader, snapshots::Snapshots};
 use super::{
     Reading, RequestId, Shared, Watch, WatchStart,
     evaluators::{Evaluators, FailoverReason, SubscriptionHandle},
@@ -116,6 +118,10 @@ pub(super) struct WatchState {
     stage: Stage,
     /// If it reads a named subscription.
     reader: Option<Box<Reader>>,
+    /// If it is a read of one query.
+    read: Option<Box<ReadState>>,
+    /// If it is to be fresh, how many sources have yet to say how far they are.
+    unknown_positions: Option<usize>,
     /// If it only checks an acknowledgement.
     ack: Option<Box<Ack>>,
     /// If it is partial.
@@ -161,10 +167,20 @@ pub(super) struct WatchState {
 }
 
 impl WatchState {
-    pub(super) fn new(context: &mut Context, request_id: RequestId, request: Watch, reading: Option<Reading>) -> Self {
+    pub(super) fn new(
+        context: &mut Context,
+        request_id: RequestId,
+        request: Watch,
+        reading: Option<Reading>,
+        read: Option<QueryRead>,
+    ) -> Self {
         let reader = reading.map(|reading| Box::new(Reader::new(&request.tenant, reading, context.io.now())));
         reader.iter().for_each(|reader| context.shared.subscription_changes.add(reader.name.clone(), request_id));
-        let mut watch = WatchState { reader, ..WatchState::unstarted(context, request_id, request) };
+        let mut watch = WatchState {
+            reader,
+            read: read.map(ReadState::new),
+            ..WatchState::unstarted(context, request_id, request)
+        };
         watch.look_up(context);
         watch
     }
@@ -173,6 +189,8 @@ impl WatchState {
         let start = if matches!(request.begin, WatchStart::Answer { .. }) { Start::Answer } else { Start::Snapshot };
         WatchState {
             reader: None,
+            read: None,
+            unknown_positions: None,
             ack: None,
             behind: (request.partial_ok && request.tenant == Shard::OPERATOR)
                 .then(|| BehindState::new(Default::default())),
@@ -249,6 +267,7 @@ impl WatchState {
             evaluators.unsubscribe(io, self.request_id, &self.request.tenant, handle);
             self.stage = Stage::Resolved;
             self.inbox.clear();
+            self.read.iter_mut().for_each(|read| read.next = None);
             self.behind.iter_mut().for_each(|state| state.later.clear());
         }
     }
@@ -260,7 +279,7 @@ impl WatchState {
         if matches!(self.stage, Stage::Idle { until } if until <= now) {
             self.stage = Stage::Resolved;
         }
-        if let Stage::Resolved = self.stage {
+        if self.may_go_on() {
             position = self.go_on(context)?;
         }
         let opening = if self.opened { Instant::NEVER } else { self.last_event + OPEN_TIMEOUT };
@@ -270,7 +289,14 @@ impl WatchState {
             _ => Instant::NEVER,
         });
         if now >= deadline {
-            return Err(WatchEnd::Refused(if now >= opening && !self.at_least().is_empty() {
+            return Err(WatchEnd::Refused(if now >= opening && self.unknown_positions.is_some() {
+                Refusal::new(
+                    ErrorCode::Unavailable,
+                    format!(
+                        "the answer did not reach the acknowledged writes within {OPEN_TIMEOUT:?}; with `stale=ok` an older one will do"
+                    ),
+                )
+            } else if now >= opening && !self.at_least().is_empty() {
                 Refusal::new(
                     ErrorCode::NotReached,
                     format!("the positions in `at_least` were not reached within {OPEN_TIMEOUT:?}"),
@@ -347,6 +373,7 @@ impl WatchState {
         let kept = self.needs_cuts_from.filter(|_| self.is_between_events());
         let kept = kept.map_or(floor, |cut| cut.max(cuts.follower.kept_from).min(floor));
         let kept = kept.max(self.catches_up_from.max(self.fell_back_from.map(Cut::next)).unwrap_or_default());
+        let kept = kept.max(self.read.as_ref().map_or(Cut(0), |read| read.not_before));
         let mut not_before = kept.max(match self.start {
             Start::SnapshotAt(cut) => cut,
             _ if self.needs_tip() => self.tip,
@@ -378,6 +405,7 @@ impl WatchState {
             takes_chunks: self.request.window >= cutwater_rows::WATCH_CHUNK_BYTES,
             span: self.reader.as_ref().map(|reader| reader.span.clone().into()),
             partial: self.partial(),
+            read: self.read.as_ref().map(|state| state.read.clone().into()),
         };
         self.outstanding_progress = 0;
         let handle = context.evaluators.subscribe(context.io, self.request_id, subscription, self.refused_by);
