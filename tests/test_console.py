@@ -211,6 +211,18 @@ def test_a_query_is_asked_once_and_not_registered(page, demo):
     assert demo.client("tenant:acme").queries() == before
 
 
+def test_a_query_with_parameters_is_read_in_pages(page, demo):
+    rules = ".param who: symbol, most: number .decl q(s: symbol, n: number) .output q q(who, n) :- n = range(0, most)."
+    demo.client("tenant:reader").add_query("numbers", rules)
+    page.goto(f"{demo.gateways[0]}/console/#token={demo.token('tenant:reader')}")
+    page.get_by_label("who", exact=True).fill("007")
+    page.get_by_label("most", exact=True).fill("201")
+    page.get_by_role("button", name="Read", exact=True).click()
+    page.get_by_role("button", name="Next page").click()
+    expect(page.locator("#answer td")).to_have_text(["007", "200"])
+    expect(page.get_by_role("button", name="Next page")).to_be_hidden()
+
+
 def test_a_number_stays_on_one_line_beside_a_long_symbol(page, demo):
     page.goto(f"{demo.gateways[0]}/console/#token={demo.token('tenant:acme')}")
     expect(page.get_by_label("Name", exact=True)).to_have_value("alarms")

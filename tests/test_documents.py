@@ -100,7 +100,14 @@ class Reader:
 
 @pytest.mark.parametrize(
     "name",
-    ["README.md", "docs/tutorial.md", "docs/recipes.md", "docs/network-file.md", "examples/network-policy/README.md"],
+    [
+        "README.md",
+        "docs/tutorial.md",
+        "docs/recipes.md",
+        "docs/network-file.md",
+        "examples/network-policy/README.md",
+        "examples/authorization/README.md",
+    ],
 )
 def test_a_reader_sees_what_the_document_shows(name, tmp_path, port):
     reader = Reader(tmp_path, port)

@@ -165,3 +165,16 @@ test("a watch ends with its signal, though the read of its body never does", asy
   await assert.rejects(client.watch("items", { signal: caller.signal }).next(), /enough/);
   await client.close();
 });
+
+test("pages have the rows for some arguments, in order", async (t) => {
+  const cluster = await Cluster.start(t);
+  const client = cluster.client("tenant:acme");
+  await client.addQuery("below", ".param most: number .decl a(n: number) .output a a(n) :- item(_, n), n < most.");
+  for (const n of [1, 2, 3]) await cluster.write(n);
+  const rows = [];
+  for await (const page of client.pages("below", { args: { most: 2n ** 60n }, order: ["-n"], limit: 2 })) {
+    rows.push(page.rows);
+  }
+  assert.deepEqual(rows, [[[3], [2]], [[1]]]);
+  await assert.rejects(client.read("below"), { code: "bad_argument" });
+});

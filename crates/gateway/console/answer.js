@@ -1,6 +1,6 @@
 // A watched query: its answer as it now is, and its latest changes with the positions that they reflect.
 
-import { ask, showMeta, showValues, watch } from "./api.js";
+import { ask, readPage, showMeta, showValues, watch } from "./api.js";
 import { showDerivation } from "./derivation.js";
 import { describeCut, pluralize, find, html } from "./dom.js";
 import { clearFreshness, noteEvent, noteWaiting } from "./freshness.js";
@@ -8,13 +8,14 @@ import { clearFreshness, noteEvent, noteWaiting } from "./freshness.js";
 const MAX_ROWS_SHOWN = 200;
 const MAX_EVENTS_SHOWN = 50;
 const MAX_ROWS_PER_EVENT = 12;
+const NUMBER_FIELD = { pattern: "-?[0-9]+", required: "" };
 
 let watching = new AbortController();
 
 export function stopWatching() {
   watching.abort();
   clearFreshness();
-  for (const part of ["#answer thead", "#answer tbody", "#answer-cut", "#answer-problem", "#changes ol"]) {
+  for (const part of ["#answer thead", "#answer tbody", "#answer-cut", "#answer-problem", "#arguments", "#changes ol"]) {
     find(part).replaceChildren();
   }
   find("#answer-title").textContent = "Answer";
@@ -53,7 +54,39 @@ export async function askOnce(text) {
   }
 }
 
+/** A query with parameters cannot be watched. It gets a field for each, and is read a page at a time. */
+function offerReads(name, text, parameters) {
+  const answer = beginAnswer(undefined, text);
+  const [{ signal }, form] = [watching, find("#arguments")];
+  const field = ([, label, type]) =>
+    html("input", { name: label, "aria-label": label, placeholder: label, ...(type === "number" && NUMBER_FIELD) });
+  const fields = parameters.map(field);
+  const more = html("button", { type: "button", hidden: "" }, "Next page");
+  const show = async (args, page) => {
+    find("#answer-problem").textContent = "";
+    try {
+      const found = await readPage(name, { args, page, limit: MAX_ROWS_SHOWN }, signal);
+      answer.rows = new Map(found.rows.map((row) => [showValues(row), { row }]));
+      find("#answer-cut").textContent = describeCut(found);
+      Object.assign(more, { hidden: !found.next, onclick: () => show(args, found.next) });
+      showRows(answer);
+    } catch (error) {
+      if (!signal.aborted) find("#answer-problem").textContent = error.message;
+    }
+  };
+  const submit = (event) => {
+    event.preventDefault();
+    show(Object.fromEntries(fields.map((it) => [it.name, it.pattern ? BigInt(it.value) : it.value])));
+  };
+  form.addEventListener("submit", submit, { signal });
+  form.replaceChildren(...fields, html("button", {}, "Read"), more);
+  find("#answer-title").textContent = answer.title = name;
+  find("#answer-note").textContent = "Give its arguments, and press Read.";
+}
+
 export async function startWatching({ name, text }) {
+  const parameters = parametersOf(text);
+  if (parameters.length) return offerReads(name, text, parameters);
   const answer = beginAnswer(name, text);
   try {
     for await (const event of watch(name, watching.signal)) {
@@ -77,9 +110,18 @@ export async function startWatching({ name, text }) {
   }
 }
 
-/** The names of the columns of the query's output. */
+/** A query's text without its comments and symbols. */
+const codeOf = (text) => text.replace(/"(?:\\.|[^"\\])*"|\/\/.*|\/\*[^]*?\*\//g, "");
+
+/** Each of its parameters, as a match with the name and the type. */
+function parametersOf(text) {
+  const lists = codeOf(text).match(/(?<=\.param\s)(?:\s*\w+\s*:\s*\w+\s*,?)+/g) ?? [];
+  return lists.flatMap((list) => [...list.matchAll(/(\w+)\s*:\s*(\w+)/g)]);
+}
+
+/** The names of the columns of its output. */
 function columnsOf(text) {
-  const code = text.replace(/\/\/.*|\/\*[^]*?\*\//g, "");
+  const code = codeOf(text);
   const output = code.match(/\.output\s+(\w+)/)?.[1];
   const declared = code.match(new RegExp(`\\.decl\\s+${output}\\s*\\(([^)]*)`))?.[1] ?? "";
   return declared.match(/\w+(?=\s*:)/g) ?? [];
@@ -107,7 +149,7 @@ function showRows(answer) {
   const lines = new Set(shown.map((entry) => (entry.line ??= draw(entry.row))));
   for (const line of [...body.children]) if (!lines.has(line)) line.remove();
   [...lines].forEach((line, i) => body.children[i] === line || body.insertBefore(line, body.children[i] ?? null));
-  find("#answer-title").textContent = name ?? "Answer, asked once";
+  find("#answer-title").textContent = name ?? answer.title ?? "Answer, asked once";
   const filtered = words.length ? `${matching.length.toLocaleString("en")} of ` : "";
   const part = matching.length > shown.length ? `. Only ${shown.length} are shown: filter to see the others` : "";
   find("#answer-note").textContent = filtered + pluralize(rows.size, "row") + part;

@@ -79,6 +79,12 @@ export async function ask(rules, signal) {
   return parse(await (await request("POST", "ask", { body: JSON.stringify({ rules }), signal })).text());
 }
 
+/** A page of a query's rows. `options` may have a number as a `bigint`. */
+export async function readPage(query, options, signal) {
+  const path = `queries/${encodeURIComponent(query)}/read`;
+  return parse(await (await request("POST", path, { body: showMeta(options), signal })).text());
+}
+
 /** The derivation of a row. `JSON.stringify` would refuse its large numbers. */
 export async function explain(query, row, options) {
   const body = `{"row": [${showValues(row)}], ${JSON.stringify(options).slice(1)}`;

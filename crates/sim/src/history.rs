@@ -107,6 +107,8 @@ pub(crate) struct Event {
     pub(crate) at_least: Vec<(SourceId, Position)>,
     /// For a snapshot that may not be stale, the latest cut that any client had been served when it was asked for.
     pub(crate) served_before: Option<Cut>,
+    /// For an answer that has to be fresh, when it was asked for.
+    pub(crate) asked_fresh: Option<Duration>,
     /// What it was applied to, unless it is a snapshot.
     pub(crate) before: Option<Rc<Accumulated>>,
     pub(crate) after: Rc<Accumulated>,
@@ -202,6 +204,7 @@ impl History {
             ("cuts", self.cuts.len()),
             ("cuts with a cause", self.cuts.values().filter(|vector| vector.cause.is_some()).count()),
             ("snapshots", events(PieceKind::Snapshot)),
+            ("fresh answers", self.events.iter().filter(|event| event.asked_fresh.is_some()).count()),
             ("diffs", events(PieceKind::Diff)),
             ("merged diffs", events(PieceKind::Merged)),
             (

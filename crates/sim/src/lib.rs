@@ -47,6 +47,7 @@ mod packed;
 mod partial;
 mod promises;
 mod random_network;
+mod reads;
 #[cfg(test)]
 mod rebuilds;
 mod recovery;

@@ -42,6 +42,7 @@ pub(crate) fn check(retention: Duration, history: &History) {
     record.events_name_their_revision();
     record.tenants_see_only_their_own();
     record.subscribers_only_move_forward();
+    record.answers_are_fresh();
     let edits = Vec::from_iter(record.logs.iter().map(|log| Vec::from_iter(log.iter().map(|write| &write.edit))));
     let oracle = &mut Oracle::new(specs, &edits);
     record.answers_are_exact(oracle);

@@ -7,7 +7,7 @@ use std::{cell::RefMut, rc::Rc, time::Duration};
 
 use cutwater_api::ErrorCode;
 use cutwater_datalog::reference::{Rows, owned};
-use cutwater_gateway::{Cursor, Reply, Request, Watch, WatchStart};
+use cutwater_gateway::{Cursor, QueryRead, Reply, Request, Watch, WatchStart};
 use cutwater_protocol::{
     Cut, Position,
     log::Registration,
@@ -54,6 +54,7 @@ pub(crate) struct Stream<'a> {
     exchange: Exchange<'a>,
     at_least: Vec<(SourceId, Position)>,
     served_before: Option<Cut>,
+    asked_fresh: Option<Duration>,
     sources: Vec<SourceId>,
     /// What has come of an event that is not whole yet.
     pieces: Vec<Piece>,
@@ -193,6 +194,7 @@ impl<'a> Subscriber<'a> {
     async fn read_answer(&mut self) {
         let source = SourceId(self.rng.usize(..self.cluster.spec.sources));
         let (kept, at_least) = (self.accumulated.take(), vec![(source, self.cluster.history().position(source))]);
+        let at_least = if self.rng.u8(..4) == 0 { at_least } else { Vec::new() };
         let mut stream = self.open(WatchStart::Answer { at_least });
         self.follow(&mut stream, self.cluster.now() + MAX_WATCH_TIME, |_| true).await;
         self.accumulated = kept;
@@ -256,8 +258,16 @@ impl<'a> Subscriber<'a> {
         let is_snapshot = matches!(begin, WatchStart::Snapshot { .. } | WatchStart::Answer { .. });
         let watch = self.watch(begin);
         let served_before = self.cluster.history().served().filter(|_| is_snapshot && !watch.stale_ok);
+        let is_answer = matches!(watch.begin, WatchStart::Answer { .. });
+        let asked_fresh = (is_answer && at_least.is_empty() && !watch.stale_ok).then(|| self.cluster.now());
+        let request = if is_answer && watch.queries.len() == 1 && self.rng.bool() {
+            Request::ReadQuery(watch, QueryRead { read: Default::default(), page: None }.into())
+        } else {
+            Request::Watch(watch)
+        };
         Stream {
-            exchange: Exchange::open(self.cluster, &mut self.rng, Request::Watch(watch)),
+            exchange: Exchange::open(self.cluster, &mut self.rng, request),
+            asked_fresh,
             at_least,
             served_before,
             sources: Vec::new(),
@@ -346,6 +356,7 @@ impl<'a> Subscriber<'a> {
             sources,
             at_least,
             served_before,
+            asked_fresh: stream.asked_fresh,
             before,
             after,
             redundant,

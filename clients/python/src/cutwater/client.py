@@ -191,7 +191,9 @@ class Client:
 
     def ask(self, rules: str, *, cursor: str | None = None, stale: bool = False) -> Answer:
         """The answer of a query that is not registered: at a `cursor`, or with every acknowledged write unless `stale`."""
-        return self._noted(read_answer(self._gateways.examine("ask", {"rules": rules, "cursor": cursor, "stale": stale})))
+        return self._noted(
+            read_answer(self._gateways.examine("ask", {"rules": rules, "cursor": cursor, "stale": stale}))
+        )
 
     def suppose(self, transactions: Mapping[str, Mapping[str, Any]], *, cursor: str | None = None) -> Supposed:
         """The diff that each query would get from a transaction for each of some sources. It is for the operator.

@@ -24,7 +24,7 @@ use super::{
 use crate::{public::hash_key, views::Views};
 
 /// So many literals may be under way at once, each with a few frames of the stack.
-const MAX_DEPTH: usize = 512;
+const MAX_DEPTH: usize = 256;
 /// The work of beginning a goal, and of keeping a row or a consumer.
 const KEEP_WORK: usize = 4;
 /// So many words are copied or compared for a unit of work.

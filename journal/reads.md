@@ -1,0 +1,35 @@
+# Reads
+
+An application could not read one row. A permission check by `ask` took 640 ms at 1.65 million rows, since an examiner loads the whole view. And `answer` waited only for the latest cut,
+so it missed 116 of 200 revocations that had just been acknowledged.
+
+## Where a read runs
+
+| option | |
+|---|---|
+| Register a query for each key | Every check would be an entry of the registry, and would stay materialised. |
+| Magic sets, run by the engine's interpreter | A prototype took 3 µs for a keyed check and 86 µs for a recursive one. But the interpreter needs a word in the tenant's interner for each text, and copies the rows of public views into the tenant's cache. The prototype could therefore take no unknown argument, make no text, and read no public view, which includes the clock. To undo those traces after each read would have touched every path of the verdict. Demanding a negated relation can also leave a magic plan without strata, and that relation was then derived in full. |
+| A solver of its own, by tabled resolution | Chosen. It borrows the tenant, so the compiler proves that it leaves no trace. A lower stratum is a subroutine, so negations and aggregates are demanded like anything else. It is a second evaluator of plans, of about 450 lines, and shares the functors and their costs with the first. |
+
+A query with parameters takes an ordinary slot with a plan that has no rules, and holds its indexes as any other query does. So gaps, forks, rebuilds, previews and quotas needed no case for it.
+
+A parameter could have been a placeholder, as in a query's shape. But the compiler computes with numbers, to fold them and to prove that nothing overflows. So it is a column of a relation that is compiled as an input.
+
+The rules that find overflows read whole views. A read runs them only after some number has not fitted.
+
+## How it travels
+
+A read is a watch of one answer with a few more fields. That gave it failover, the choice of copy, credit for long answers, forks and revocation without new code.
+
+## Freshness
+
+The gateway asks each source's leader for its stable position, by a request that existed for transactions in parts, and goes on as if the client had named those positions.
+Each distinct question is in flight once, and whoever comes meanwhile goes with the next. The lookup and the tip are shared in the same way.
+
+## Pages
+
+A page's token is its last row, as bytes that sort. An offset would skip or repeat rows, and a snapshot would have to be kept at one copy.
+
+The ordered answer is outside the engine, and is brought up to date from the history by the next read. Keeping it at each diff would have charged the diffs for the reads, and copies that had served other reads would have differed in memory.
+
+A page of a query *with* parameters still costs all its rows for those arguments. To go through a view in order and check each row costs 50 checks divided by the share that passes, which is no better at one in eight.
