@@ -14,7 +14,7 @@ use std::{
 use cutwater_datalog::{query_columns, shape::Text};
 use cutwater_engine::budget::BYTES_PER_WORK;
 use cutwater_history::{DiffReader, History};
-use cutwater_plan::{Column, Constant};
+use cutwater_plan::{Column, Constant, value::MAX_CAT_BYTES};
 use cutwater_protocol::{
     Cut, QueryId,
     read::{Read, ReadRefusal, SortColumn},
@@ -174,6 +174,7 @@ impl Pages {
             Err(ReadError::Work) if work < limits.work => Ok(None),
             Err(ReadError::Work) => beyond(format!("takes more than {} units of work", limits.work)),
             Err(ReadError::Memory) => beyond(format!("takes more than {} bytes of memory", limits.bytes)),
+            Err(ReadError::Symbol) => beyond(format!("makes a symbol of more than {MAX_CAT_BYTES} bytes")),
             Err(ReadError::Depth) => beyond("goes through too many rules, each of which needs the next".to_owned()),
             Err(ReadError::Rule(error)) => Err(ReadRefusal::RuleFailed(error.message)),
         }

@@ -50,6 +50,8 @@ pub enum ReadError {
     Work,
     /// Or more memory.
     Memory,
+    /// It makes too long a symbol, as a recursion without an end may.
+    Symbol,
     /// Its rules call one another too deeply.
     Depth,
     /// One of them fails for these arguments.

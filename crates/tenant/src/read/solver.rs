@@ -23,8 +23,8 @@ use super::{
 };
 use crate::{public::hash_key, views::Views};
 
-/// So many literals may be under way at once, each with a few frames of the stack.
-const MAX_DEPTH: usize = 256;
+/// So many literals may be under way at once, each with up to 4 KiB of the stack.
+const MAX_DEPTH: usize = 200;
 /// The work of beginning a goal, and of keeping a row or a consumer.
 const KEEP_WORK: usize = 4;
 /// So many words are copied or compared for a unit of work.
@@ -458,6 +458,7 @@ impl<'t> Solver<'t> {
         let (result, text) = match result {
             Some(Value::Symbol(text)) => (None, Some(text.to_vec())),
             Some(Value::Number(number)) => (Some(Word::Number(number)), None),
+            None if functor == Functor::Cat => return Err(ReadError::Symbol),
             None => (None, None),
         };
         drop(values);

@@ -18,7 +18,7 @@ use serde_json::Value;
 
 use super::revisions::confirm_refusal;
 use crate::{
-    QueryRead, Refusal, Watch, WatchStart,
+    QueryRead, Refusal, Replay, Watch, WatchStart,
     http::{
         AppState,
         encode::AnswerBody,
@@ -64,7 +64,7 @@ pub(super) async fn read_query(
         begin: WatchStart::Answer { at_least },
         stale_ok: asked.stale,
         partial_ok: false,
-        replay: false,
+        replay: Replay::No,
         notices: false,
         progress: Duration::MAX,
         window: window.bytes,

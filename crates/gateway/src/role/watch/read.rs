@@ -55,6 +55,10 @@ impl WatchState {
 
     /// Asks for the positions that a fresh answer of these queries needs.
     pub(super) fn freshen(&mut self, shared: &mut Shared, found: &[Option<log::Query>]) {
+        // The query that has replaced its first may have other sources.
+        if let (WatchStart::Answer { at_least }, Some(_)) = (&mut self.request.begin, self.unknown_positions) {
+            at_least.clear();
+        }
         if self.request.stale_ok || !self.at_least().is_empty() {
             return;
         }
