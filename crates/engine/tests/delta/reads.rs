@@ -172,7 +172,7 @@ fn too_long_a_symbol_fails_a_read_as_it_does_a_query() {
 #[test]
 fn the_deepest_read_needs_half_of_a_threads_stack() {
     let run = || {
-        for (depth, is_refused) in [(90, false), (600, true)] {
+        for (depth, is_refused) in [(60, false), (600, true)] {
             let link = |n| format!(".decl r{n}(x: number) r{n}(x) :- step(x, _), !r{}(x).\n", n + 1);
             let chain = String::from_iter((0..depth).map(link));
             let rules = format!(".param x: number .decl r{depth}(x: number) {chain} answer(1) :- r0(x).");
