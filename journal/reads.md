@@ -17,6 +17,9 @@ A parameter could have been a placeholder, as in a query's shape. But the compil
 
 The rules that find overflows read whole views. A read runs them only after some number has not fitted.
 
+The first plan asked every relation for what was known. The example's check then took over a second under load: it asked "is the document within this folder?" of a relation that starts at the document, and so went *down* from the folder.
+Never to ask by key would be as bad for "all that this user may see", whose rules look the same, and no statistics exist when a query is registered. So a relation that a parameter narrows is tried both ways, with an allowance that grows fourfold.
+
 ## How it travels
 
 A read is a watch of one answer with a few more fields. That gave it failover, the choice of copy, credit for long answers, forks and revocation without new code.

@@ -42,6 +42,8 @@ pub struct Procedure {
     pub is_ground: bool,
     /// As of its relation.
     pub pruning: Option<Subsumption>,
+    /// If the arguments narrow its relation by themselves, the procedure for all of that. Either may be far cheaper than the other.
+    pub whole: Option<usize>,
     /// Its rules.
     pub clauses: Vec<Clause>,
 }
@@ -111,11 +113,17 @@ impl Goals {
                 .for_each(|rule| rules.entry(rule.head.relation).or_insert((number, Vec::new())).1.push(rule));
         }
         let copies_left = FREE_COPIES + COPIES_PER_RULE * plan.strata.iter().map(|it| it.rules.len()).sum::<usize>();
-        let (known, unwritten) = Default::default();
-        let mut writer = Writer { plan, rules, goals, known, unwritten, copies_left };
+        let (known, unwritten, called) = Default::default();
+        let mut writer = Writer { plan, rules, goals, known, unwritten, called, copies_left };
         writer.write_all(answer);
         let scanned = writer.goals.scanned.clone();
         let errors = plan.errors.map(|errors| writer.write_all(errors));
+        let narrowed = narrowed(plan);
+        while let Some((procedure, relation)) = writer.called.pop() {
+            if narrowed.contains(&relation) && !writer.goals.procedures[procedure].key.is_empty() {
+                writer.goals.procedures[procedure].whole = Some(writer.write_all(relation));
+            }
+        }
         Some(Goals { errors, scanned, ..writer.goals })
     }
 
@@ -128,6 +136,21 @@ impl Goals {
     }
 }
 
+/// The relations of which each rule starts from the arguments, or from another of them.
+fn narrowed(plan: &Plan) -> BTreeSet<RelationId> {
+    let mut narrowed = BTreeSet::new();
+    for stratum in &plan.strata {
+        let narrows = |literal: &Literal| {
+            matches!(literal, &Literal::Present(Atom { relation, .. })
+                if plan.relations[relation.0].name == ARGUMENTS || narrowed.contains(&relation) || stratum.relations.contains(&relation))
+        };
+        if stratum.rules.iter().all(|rule| rule.body.is_empty() || rule.body.iter().any(narrows)) {
+            narrowed.extend(&stratum.relations);
+        }
+    }
+    narrowed
+}
+
 struct Writer<'p> {
     plan: &'p Plan,
     /// By relation, with the number of its stratum.
@@ -136,6 +159,8 @@ struct Writer<'p> {
     known: BTreeMap<(RelationId, Vec<usize>), usize>,
     /// The procedures that have no clauses yet.
     unwritten: Vec<(usize, RelationId)>,
+    /// Those that are called from a higher stratum.
+    called: Vec<(usize, RelationId)>,
     copies_left: usize,
 }
 
@@ -162,7 +187,14 @@ impl Writer<'_> {
             let (number, is_ground) = (self.goals.procedures.len(), key.len() == columns.len());
             self.copies_left = self.copies_left.saturating_sub(rules);
             self.unwritten.push((number, relation));
-            self.goals.procedures.push(Procedure { stratum, key, is_ground, pruning: *pruning, clauses: Vec::new() });
+            self.goals.procedures.push(Procedure {
+                stratum,
+                key,
+                is_ground,
+                whole: None,
+                pruning: *pruning,
+                clauses: Vec::new(),
+            });
             number
         })
     }
@@ -179,7 +211,11 @@ impl Writer<'_> {
             let literal = left.remove(first_best).clone();
             let access = literal.atom().map(|atom| {
                 let is_recursive = self.rules.get(&atom.relation).is_some_and(|(other, _)| *other == stratum);
-                self.access(atom, if is_recursive { &stored } else { &bound })
+                let access = self.access(atom, if is_recursive { &stored } else { &bound });
+                if let (Access::Call(procedure), false) = (access, is_recursive) {
+                    self.called.push((procedure, atom.relation));
+                }
+                access
             });
             let binds = literal.variables().into_iter().filter(|&variable| bound.insert(variable)).collect();
             if let Literal::Present(atom) = &literal {

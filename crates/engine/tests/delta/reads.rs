@@ -132,6 +132,22 @@ fn a_recursive_check_costs_only_what_its_arguments_reach() {
 }
 
 #[test]
+fn a_relation_that_a_parameter_narrows_is_asked_for_in_the_cheaper_way() {
+    let above = "r(doc). r(b) :- r(a), link(a, b). answer(1) :- score(user, _), r(user).";
+    let below = "r(user) :- score(user, _). r(a) :- r(b), link(a, b). answer(1) :- r(doc).";
+    for rules in [above, below] {
+        let rules = format!(".param user: symbol, doc: symbol .decl r(x: symbol) {rules}");
+        let mut tenant = tenant_with(Budget::default(), "n: number", &rules);
+        write(&mut tenant, LINK, (1..100_000).map(|n| format!("+n{n},n{}", n / 2)));
+        write(&mut tenant, SCORE, ["+n3,0"]);
+        for (doc, expected) in [("n99999", "+1"), ("n65536", "")] {
+            let (found, work) = read(&tenant, &["n3".into(), doc.into()], 0).unwrap();
+            assert!(written(&found) == expected && work < 2000, "{rules} {doc}: {work}");
+        }
+    }
+}
+
+#[test]
 fn a_parameter_is_a_constant_in_heads_negations_and_aggregates() {
     let rules = r#".param who: symbol, least: number
         answer(who, least).

@@ -3,6 +3,8 @@
 //! A call into a lower stratum runs until that stratum has nothing left to do, so negations and aggregates see all rows. A call within
 //! a recursion leaves a *consumer* with its goal, which goes on with each row that comes. So the stack grows with the rules, never with the rows.
 
+mod race;
+
 use std::collections::VecDeque;
 
 use cutwater_engine::{budget::BYTES_PER_WORK, cost};
@@ -17,6 +19,7 @@ use foldhash::{HashMap, fast::RandomState};
 use indexmap::{IndexMap, IndexSet};
 use smallvec::SmallVec;
 
+use self::race::Race;
 use super::{
     Prepared, ReadError, ReadLimits, Target,
     words::{Texts, Word, Words, row_of, stored},
@@ -79,7 +82,11 @@ pub(super) struct Solver<'t> {
     consumers: Vec<Consumer<'t>>,
     /// Those of the stratum at hand. A higher one has its own on the stack, and a lower one has none.
     jobs: VecDeque<Job>,
+    /// By procedure.
+    races: HashMap<usize, Race>,
     limits: &'t mut ReadLimits,
+    /// How much of the work has to be left.
+    reserve: i64,
     bytes: usize,
     depth: usize,
     /// Whether a number has not fitted. That is an error only if the rest of its rule holds.
@@ -95,7 +102,7 @@ impl<'t> Solver<'t> {
     ) -> Self {
         let mut texts = Texts::new(symbols);
         let arguments = arguments.iter().map(|&argument| texts.word(argument)).collect();
-        let (patterns, goals, consumers, jobs) = Default::default();
+        let (patterns, goals, consumers, jobs, races, reserve) = Default::default();
         let (bytes, depth, has_overflowed) = (0, 0, false);
         Solver {
             prepared,
@@ -107,6 +114,8 @@ impl<'t> Solver<'t> {
             goals,
             consumers,
             jobs,
+            races,
+            reserve,
             limits,
             bytes,
             depth,
@@ -138,7 +147,7 @@ impl<'t> Solver<'t> {
 
     fn spend(&mut self, work: usize) -> Solved {
         self.limits.work -= work as i64;
-        if self.limits.work < 0 {
+        if self.limits.work < self.reserve {
             Err(ReadError::Work)
         } else if (self.bytes + self.texts.bytes) as i64 > self.limits.bytes {
             Err(ReadError::Memory)
@@ -349,7 +358,10 @@ impl<'t> Solver<'t> {
             }
             Access::Search(search) => self.search(search, &key, visit),
             Access::Call(procedure) => {
-                let goal = self.complete(procedure, key)?;
+                let goal = match self.prepared.goals.procedures[procedure].whole {
+                    Some(whole) => self.race([procedure, whole], key)?,
+                    None => self.complete(procedure, key)?,
+                };
                 for index in 0..self.goals[goal].rows.len() {
                     let row = self.goals[goal].rows[index].clone();
                     if visit(self, &row)? {
