@@ -114,5 +114,6 @@ def test_a_query_with_parameters_can_only_be_read(cluster):
 
 
 def test_the_command_takes_digits_for_a_symbol_too(cluster):
-    done = cluster.cli(*"read of --tenant t --arg user=007 --arg least=6 --order -d --limit 2".split())
+    command = "read of --tenant t --arg user=007 --arg least=6 --order -d --limit 2"
+    done = cluster.cli(*command.split())
     assert done.stdout.split() == ["doc-0993", "6", "doc-0986", "6"] and "--page " in done.stderr

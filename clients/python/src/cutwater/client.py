@@ -190,7 +190,7 @@ class Client:
             options["page"] = page.next
 
     def ask(self, rules: str, *, cursor: str | None = None, stale: bool = False) -> Answer:
-        """The answer of a query that is not registered: at a `cursor`, or with every acknowledged write unless `stale`."""
+        """The answer of a query that is not registered: at a `cursor`, or else fresh unless it may be `stale`."""
         return self._noted(
             read_answer(self._gateways.examine("ask", {"rules": rules, "cursor": cursor, "stale": stale}))
         )
