@@ -26,8 +26,8 @@ use self::waiting::Announcer;
 use crate::{
     admission::{DiskAdmission, Reserve},
     consensus::{
-        Conditions, ConfirmedWrites, Envelope, Gossip, HostWitnesses, Identity, PeerMessage, Peers, SlowPeers, Summons,
-        TICK, Witness, check_not_retired,
+        Conditions, ConfirmedWrites, Coverage, Envelope, Gossip, HostWitnesses, Identity, PeerMessage, Peers,
+        SlowPeers, Summons, TICK, Witness, check_not_retired,
     },
     cut_dispatcher::CutDispatcher,
     cutter::{Cutter, cuts_of},
@@ -138,16 +138,17 @@ pub struct LogServer {
 }
 
 impl LogServer {
-    /// Reads back whatever its disk holds. Each of its logs takes part once both other replicas have been heard.
+    /// Reads back whatever its disk holds. Each of its logs takes part once both other replicas have been heard, or one has vouched for its note.
     pub fn new(io: &mut dyn Io, catalog: Arc<Catalog>, me: NodeId, settings: Settings) -> Result<Self, Fatal> {
         let settings = Settings { retention: catalog.retention.unwrap_or(settings.retention), ..settings };
         let (layout, mut outlet) = (catalog.layout.clone(), Outlet::default());
         check_not_retired(io)?;
         let identity = Identity::recover(io)?;
-        let (replicas, wal) = startup::recover(io, &catalog, me, &mut outlet)?;
+        let (replicas, wal, found) = startup::recover(io, &catalog, me, &mut outlet)?;
         let has_entries = replicas.iter().any(|replica| replica.group.store().end().index > 0);
         let Doubts(damaged) = Doubts::of_files(&catalog, me, survey::refilling(&*io.disk())?.iter());
         let mut peers = Peers::new(io, &layout, me, identity, has_entries, damaged, settings.may_found)?;
+        peers.inherit_note(io, found, wal.end())?;
         let has_cut_log =
             replicas.first().ok_or_else(|| Fatal::config("a log server without logs"))?.log == Publisher::Cuts;
         if has_cut_log && settings.hears_hosts {
@@ -255,7 +256,7 @@ impl LogServer {
         self.take_stock()?;
         self.peers.tick(io)?;
         self.announce_waiting(io);
-        self.follow_peers()?;
+        self.follow_peers(io.now())?;
         self.compare_rows(io)?;
         let server_is_caught_up =
             !self.replicas.iter().any(|it| it.group.is_catching_up() || it.is_replaying() || it.is_in_doubt());
@@ -558,8 +559,10 @@ impl Role for LogServer {
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         self.wal.collect(io)?;
         let have_recovered = !self.replicas_in_use().any(|replica| replica.group.is_recovering());
+        let logs = self.replicas.iter().take_while(|replica| replica.group.is_covered_by_wal()).count();
+        self.peers.cover(io, Coverage { wal: self.wal.end(), logs }, &self.catalog.leaving)?;
         self.peers.save(io, have_recovered)?;
-        self.follow_peers()?;
+        self.follow_peers(io.now())?;
         self.deliver_recovery_messages(io)?;
         let ticked = io.now() >= self.next_tick;
         if ticked {

@@ -13,7 +13,7 @@ use crate::{
     recorded_relations::RecordedRelations,
     replica::{Replica, examine},
     storage::{
-        LogFiles, LogStore, NAMES_DRAFT, Parking, Snapshot, SourceNames, Wal, read_source_names, survey,
+        LogFiles, LogStore, NAMES_DRAFT, Parking, Snapshot, SourceNames, Wal, WalEnd, read_source_names, survey,
         write_source_names,
     },
 };
@@ -35,12 +35,13 @@ pub fn make_room(disk: &dyn Disk) -> io::Result<()> {
 }
 
 /// Reads back this server's logs, in their order, and offers their streams. All that was read is durable afterwards.
+/// It also gives where the write-ahead log was found to end.
 pub(crate) fn recover(
     io: &mut dyn Io,
     catalog: &Catalog,
     me: NodeId,
     outlet: &mut Outlet,
-) -> Result<(Vec<Replica>, Wal), Fatal> {
+) -> Result<(Vec<Replica>, Wal, WalEnd), Fatal> {
     let disk = io.disk();
     if let Some(file) = survey::survey(&*disk)?.first() {
         return Err(Fatal::BadFile(file.to_string()));
@@ -79,13 +80,14 @@ pub(crate) fn recover(
         }
         replicas.push(Replica::new(log, group, state)?);
     }
-    wal.finish_first_checkpoint(&archives)?;
+    let found = wal.end();
+    wal.finish_first_checkpoint(io.random(), &archives)?;
     // The old files must be gone for good before anything new is written.
     disk.sync_names()?;
     save_source_names(&*disk, &replicas)?;
     unparked.iter().try_for_each(LogFiles::remove_parked)?;
     disk.sync_names()?;
-    Ok((replicas, wal))
+    Ok((replicas, wal, found))
 }
 
 /// Whether a folder has the files of a source that is none of these replicas, as its host's catalog is behind.

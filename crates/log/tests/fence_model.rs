@@ -7,16 +7,34 @@
 //! Two of the three seats may move. A replica that has been replaced runs on for ever, and any process may restart, or
 //! lose its disk. Each start takes a later tenure, as a clock that does not go back ensures, so a search bounds the starts. One disk at a time is lost, and never the last copy of the write that a move has left.
 //! A message arrives as it is sent; `logs/random.rs` has the delays, and the real code.
+//!
+//! Some searches also let a process resume by its note (`src/consensus/note.rs`). [`Faults`] says what may then befall a machine.
 
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
 
-/// Each process's seat and incarnation. The last two start when their seat moves.
-const PROCESSES: [(usize, u8); 5] = [(0, 0), (1, 0), (2, 0), (0, 1), (1, 1)];
+/// Each process's seat and incarnation. Two start when their seat moves, and the last is a clone of the first.
+const PROCESSES: [(usize, u8); 6] = [(0, 0), (1, 0), (2, 0), (0, 1), (1, 1), (0, 0)];
+const CLONE: usize = 5;
 
-/// An incarnation, and how often that had restarted.
-type Tenure = (u8, u8);
+/// An incarnation, how often that had restarted, and how often the process has been resumed since.
+type Tenure = (u8, u8, u8);
+
+/// What a search allows.
+#[derive(Clone, Copy, Debug, Default)]
+struct Faults {
+    moves: usize,
+    restarts: u8,
+    /// Whether processes leave notes.
+    notes: bool,
+    /// Whether a machine may be restored with its memory to a time at which its server was stopped. The first may be cloned so too.
+    restores: bool,
+    /// The same for a time at which its server ran.
+    restores_running: bool,
+    /// Whether a move needs no handover, as when a machine is replaced under its name.
+    replaces: bool,
+}
 
 /// The rules, of which a search may leave out one.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,6 +53,16 @@ enum Rule {
     Layout,
     /// A seat moves only once the last that moved has recovered.
     OneAtATime,
+    /// A note counts only with the folder that it describes.
+    Folder,
+    /// Only a process that had recovered leaves a note.
+    Recovered,
+    /// A note names one mate, and no other can vouch for it.
+    OneVoucher,
+    /// That mate vouches only if it knows of no later tenure, and then knows of one.
+    Latest,
+    /// A note names no mate that is about to move.
+    Stayer,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -43,6 +71,10 @@ struct Process {
     has_write: bool,
     /// How often it has restarted.
     starts: u8,
+    /// That which it has, or will take unless it resumes.
+    tenure: Tenure,
+    /// Until it has one: its predecessor's, and the seat that is to vouch.
+    note: Option<(Tenure, u8)>,
     /// The latest tenure that it knows of each seat.
     known: [Tenure; 3],
     /// The incarnations in the oldest layout that names it, which is what it knows without a disk.
@@ -59,7 +91,9 @@ struct Process {
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct State {
-    processes: [Process; 5],
+    processes: [Process; 6],
+    /// A machine's snapshot, with its memory.
+    image: Option<(u8, Process)>,
     is_acknowledged: bool,
     /// The process whose disk was lost, until it has recovered. One that is replaced first may never do so.
     damaged: Option<u8>,
@@ -79,31 +113,50 @@ enum Step {
     Replicate(usize, usize),
     Restart(usize),
     LoseDisk(usize),
+    /// A restart with a note that names this seat.
+    Crash(usize, u8),
+    /// The second vouches for the first.
+    Resume(usize, usize),
+    Snapshot(usize),
+    /// Starts the snapshot on this machine.
+    Restore(usize),
 }
 
-fn steps(moves: usize) -> Vec<Step> {
-    let all = || 0..3 + moves;
+fn steps(faults: Faults) -> Vec<Step> {
+    let all = || (0..3 + faults.moves).chain(faults.restores.then_some(CLONE));
     let pairs = all().flat_map(|a| all().map(move |b| (a, b))).filter(|&(a, b)| PROCESSES[a].0 != PROCESSES[b].0);
     let of_pair =
         |(a, b)| [Step::Learn, Step::Greet, Step::Answer, Step::Write, Step::Replicate].map(|step| step(a, b));
-    pairs.flat_map(of_pair).chain(all().flat_map(|a| [Step::Move(a), Step::Restart(a), Step::LoseDisk(a)])).collect()
+    let mut steps = Vec::from_iter(pairs.clone().flat_map(of_pair));
+    steps.extend(all().flat_map(|a| [Step::Move(a), Step::Restart(a), Step::LoseDisk(a)]));
+    if faults.notes {
+        steps.extend(pairs.flat_map(|(a, b)| [Step::Crash(a, PROCESSES[b].0 as u8), Step::Resume(a, b)]));
+    }
+    if faults.restores || faults.restores_running {
+        steps.extend(all().flat_map(|a| [Step::Snapshot(a), Step::Restore(a)]));
+    }
+    steps
 }
 
 impl State {
     fn start(restarts_left: u8) -> State {
         let first =
             Process { exists: true, has_tenure: true, takes_part: true, has_joined: true, ..Process::default() };
-        let processes = PROCESSES.map(|(_, incarnation)| if incarnation == 0 { first } else { Process::default() });
-        State { processes, is_acknowledged: false, damaged: None, restarts_left }
+        let processes = std::array::from_fn(|at| if at < 3 { first } else { Process::default() });
+        State { processes, image: None, is_acknowledged: false, damaged: None, restarts_left }
     }
 
     /// The state after a step, if that can be taken.
-    fn after(mut self, step: Step, without: Option<Rule>) -> Option<State> {
+    fn after(mut self, step: Step, faults: Faults, without: Option<Rule>) -> Option<State> {
         let holds = |rule| without != Some(rule);
         match step {
             Step::Move(new) => {
                 let is_moving = self.processes.iter().any(|process| process.exists && !process.has_joined);
                 require(!(self.processes[new].exists || is_moving && holds(Rule::OneAtATime)))?;
+                let names_it = |it: &Process| it.note.is_some_and(|(_, seat)| usize::from(seat) == PROCESSES[new].0);
+                require(
+                    new != CLONE && (faults.replaces || !holds(Rule::Stayer) || !self.processes.iter().any(names_it)),
+                )?;
                 self.processes[new].exists = true;
                 for (at, (seat, incarnation)) in PROCESSES.into_iter().enumerate() {
                     if self.processes[at].exists && (at == new || holds(Rule::Layout)) {
@@ -115,7 +168,7 @@ impl State {
             }
             Step::Learn(at, of) => {
                 require(self.processes[at].exists && self.processes[of].exists)?;
-                self.learn(at, PROCESSES[of].0, (PROCESSES[of].1, 0), holds(Rule::Void));
+                self.learn(at, PROCESSES[of].0, (PROCESSES[of].1, 0, 0), holds(Rule::Void));
             }
             Step::Greet(from, to) => self.greet(from, to, without)?,
             Step::Answer(from, to) => {
@@ -140,10 +193,33 @@ impl State {
             }
             Step::LoseDisk(at) => {
                 require(self.processes[at].exists && self.damaged.is_none_or(|damaged| usize::from(damaged) == at))?;
+                let note = self.processes[at].note.filter(|_| !holds(Rule::Folder));
                 self.processes[at].has_write = false;
                 self.count_start(at, holds(Rule::Tenure))?;
                 self.restart(at, false);
-                self.damaged = Some(at as u8);
+                (self.damaged, self.processes[at].note) = (Some(at as u8), note);
+                require(self.has_a_copy())?;
+            }
+            Step::Crash(at, voucher) => {
+                let Process { has_tenure, takes_part, tenure, .. } = self.processes[at];
+                require(takes_part || has_tenure && !holds(Rule::Recovered))?;
+                self = self.after(Step::Restart(at), faults, without)?;
+                self.processes[at].note = Some((tenure, voucher));
+            }
+            Step::Resume(at, by) => self.resume(at, by, without)?,
+            Step::Snapshot(at) => {
+                let process = self.processes[at];
+                require(self.image.is_none() && (process.note.is_some() || faults.restores_running && process.exists))?;
+                self.image = Some((at as u8, Process { heard: [false; 3], ..process }));
+            }
+            Step::Restore(at) => {
+                let (of, image) = self.image.take()?;
+                require(PROCESSES[usize::from(of)] == PROCESSES[at])?;
+                require(self.damaged.is_none_or(|damaged| usize::from(damaged) == at))?;
+                self.count_start(at, true)?;
+                let starts = self.processes[at].starts;
+                let tenure = if image.has_tenure { image.tenure } else { (PROCESSES[at].1, starts, 0) };
+                (self.processes[at], self.damaged) = (Process { starts, tenure, ..image }, Some(at as u8));
                 require(self.has_a_copy())?;
             }
         }
@@ -152,19 +228,34 @@ impl State {
 
     fn count_start(&mut self, at: usize, takes_tenure: bool) -> Option<()> {
         self.restarts_left = self.restarts_left.checked_sub(1)?;
-        self.processes[at].starts += u8::from(takes_tenure);
+        let twins = PROCESSES.into_iter().zip(self.processes).filter(|&(id, _)| id == PROCESSES[at]);
+        self.processes[at].starts = twins.map(|(_, twin)| twin.starts).max()? + u8::from(takes_tenure);
         Some(())
+    }
+
+    fn resume(&mut self, at: usize, by: usize, without: Option<Rule>) -> Option<()> {
+        let (seat, (before, voucher)) = (PROCESSES[at].0, self.processes[at].note?);
+        require(usize::from(voucher) == PROCESSES[by].0 || without == Some(Rule::OneVoucher))?;
+        require(self.processes[by].takes_part && self.processes[at].known[PROCESSES[by].0] <= self.tenure(by))?;
+        let latest = self.processes[by].known[seat];
+        require(latest == before || without == Some(Rule::Latest))?;
+        let process = &mut self.processes[at];
+        (process.tenure, process.note, process.heard) = ((latest.0, latest.1, latest.2 + 1), None, [false; 3]);
+        (process.has_tenure, process.takes_part) = (true, true);
+        self.damaged.take_if(|damaged| usize::from(*damaged) == at);
+        self.greet(at, by, without)
     }
 
     fn restart(&mut self, at: usize, remembers: bool) {
         let Process { has_write, has_joined, starts, known, layout, .. } = self.processes[at];
-        let known = if remembers { known } else { layout.map(|incarnation| (incarnation, 0)) };
+        let known = if remembers { known } else { layout.map(|incarnation| (incarnation, 0, 0)) };
+        let tenure = (PROCESSES[at].1, starts, 0);
         self.processes[at] =
-            Process { exists: true, has_write, has_joined, starts, known, layout, ..Process::default() };
+            Process { exists: true, has_write, has_joined, starts, tenure, known, layout, ..Process::default() };
     }
 
     fn tenure(&self, of: usize) -> Tenure {
-        (PROCESSES[of].1, self.processes[of].starts)
+        self.processes[of].tenure
     }
 
     fn learn(&mut self, at: usize, seat: usize, tenure: Tenure, voids: bool) {
@@ -182,14 +273,14 @@ impl State {
         require(self.processes[to].known[seat] <= tenure)?;
         require(self.processes[from].known[PROCESSES[to].0] <= self.tenure(to))?;
         let (third, voids) = (3 - seat - PROCESSES[to].0, without != Some(Rule::Void));
-        self.learn(to, seat, if self.processes[from].has_tenure { tenure } else { (tenure.0, 0) }, voids);
+        self.learn(to, seat, if self.processes[from].has_tenure { tenure } else { (tenure.0, 0, 0) }, voids);
         if without != Some(Rule::Exchange) {
             self.learn(to, third, self.processes[from].known[third], voids);
         }
         let process = &mut self.processes[to];
         process.heard[seat] = true;
         if process.has_tenure || process.heard[third] || without == Some(Rule::HearBoth) {
-            (process.has_tenure, process.heard) = (true, [false; 3]);
+            (process.has_tenure, process.heard, process.note) = (true, [false; 3], None);
         }
         Some(())
     }
@@ -209,7 +300,8 @@ impl State {
 
     /// Whether a process takes another for the holder of its seat.
     fn accepts(&self, at: usize, other: usize) -> bool {
-        self.processes[at].known[PROCESSES[other].0].0 == PROCESSES[other].1
+        let known = self.processes[at].known[PROCESSES[other].0];
+        known.0 == PROCESSES[other].1 && known <= self.tenure(other)
     }
 
     fn is_majority(&self, a: usize, b: usize) -> bool {
@@ -221,7 +313,8 @@ impl State {
     fn has_a_copy(&self) -> bool {
         let existing = || PROCESSES.into_iter().zip(self.processes).filter(|(_, process)| process.exists);
         let is_latest = |(seat, incarnation)| !existing().any(|(other, _)| other == (seat, incarnation + 1));
-        !self.is_acknowledged || existing().any(|(id, process)| process.has_write && is_latest(id))
+        let twins_have_it = |id| existing().all(|(other, process)| other != id || process.has_write);
+        !self.is_acknowledged || existing().any(|(id, _)| twins_have_it(id) && is_latest(id))
     }
 
     fn has_lost_the_write(&self) -> bool {
@@ -235,15 +328,15 @@ fn require(condition: bool) -> Option<()> {
 }
 
 /// The number of states, or else the shortest way to lose the write.
-fn search(moves: usize, restarts: u8, without: Option<Rule>) -> Result<usize, Vec<Step>> {
-    let (steps, start) = (steps(moves), State::start(restarts));
+fn search(faults: Faults, without: Option<Rule>) -> Result<usize, Vec<Step>> {
+    let (steps, start) = (steps(faults), State::start(faults.restarts));
     let (mut reached, mut queue) = (HashMap::from_iter([(start, None)]), VecDeque::from([start]));
     while let Some(state) = queue.pop_front() {
         if state.has_lost_the_write() {
             let back = std::iter::successors(reached[&state], |(before, _)| reached[before]);
             return Err(Vec::from_iter(back).into_iter().rev().map(|(_, step)| step).collect());
         }
-        let successors = steps.iter().filter_map(|&step| Some((step, state.after(step, without)?)));
+        let successors = steps.iter().filter_map(|&step| Some((step, state.after(step, faults, without)?)));
         for (step, next) in successors.filter(|&(_, next)| next != state) {
             reached.entry(next).or_insert_with(|| {
                 queue.push_back(next);
@@ -254,17 +347,31 @@ fn search(moves: usize, restarts: u8, without: Option<Rule>) -> Result<usize, Ve
     Ok(reached.len())
 }
 
+fn plain(moves: usize, restarts: u8) -> Faults {
+    Faults { moves, restarts, ..Faults::default() }
+}
+
+/// With notes, and machines that are replaced under their names.
+fn replacing(moves: usize, restarts: u8) -> Faults {
+    Faults { notes: true, replaces: true, ..plain(moves, restarts) }
+}
+
+/// With notes, and stopped machines that are restored or cloned with their memory.
+fn restoring(moves: usize, restarts: u8) -> Faults {
+    Faults { notes: true, restores: true, ..plain(moves, restarts) }
+}
+
 #[test]
 fn no_order_of_moves_restarts_and_lost_disks_loses_the_write() {
     for (moves, restarts) in [(1, 3), (2, 1)] {
-        println!("{} states", search(moves, restarts, None).unwrap());
+        println!("{} states", search(plain(moves, restarts), None).unwrap());
     }
 }
 
 #[test]
 #[ignore = "4 million states, which take most of a minute"]
 fn nor_does_any_with_two_moves_and_two_restarts() {
-    println!("{} states", search(2, 2, None).unwrap());
+    println!("{} states", search(plain(2, 2), None).unwrap());
 }
 
 #[test]
@@ -279,6 +386,48 @@ fn each_rule_is_needed() {
         (Layout, 2, 1),
         (OneAtATime, 2, 0),
     ] {
-        println!("without {rule:?}: {:?}", search(moves, restarts, Some(rule)).expect_err("a way to lose the write"));
+        println!(
+            "without {rule:?}: {:?}",
+            search(plain(moves, restarts), Some(rule)).expect_err("a way to lose the write")
+        );
+    }
+}
+
+#[test]
+fn no_process_that_resumes_loses_the_write() {
+    for faults in [replacing(0, 4), replacing(1, 2), restoring(0, 3), restoring(1, 2)] {
+        println!("{faults:?}: {} states", search(faults, None).unwrap());
+    }
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn nor_does_one_after_more_restarts() {
+    for faults in [replacing(1, 3), restoring(0, 4), restoring(1, 3)] {
+        println!("{faults:?}: {} states", search(faults, None).unwrap());
+    }
+}
+
+#[test]
+fn each_rule_of_notes_is_needed() {
+    use Rule::*;
+    for (rule, faults) in [
+        (Folder, replacing(0, 2)),
+        (Recovered, replacing(0, 2)),
+        (OneVoucher, restoring(0, 2)),
+        (Latest, restoring(0, 2)),
+        (Stayer, restoring(1, 2)),
+    ] {
+        println!("without {rule:?}: {:?}", search(faults, Some(rule)).expect_err("a way to lose the write"));
+    }
+}
+
+/// These are outside the fault model. The second is why no note outlasts a boot: a volume's snapshot would then be such a restore.
+#[test]
+fn memory_that_goes_back_can_lose_the_write() {
+    let running_without_notes = Faults { restores_running: true, ..plain(0, 1) };
+    let stopped_beside_a_replaced_voucher = Faults { replaces: true, ..restoring(1, 2) };
+    for faults in [running_without_notes, stopped_beside_a_replaced_voucher] {
+        println!("{:?}", search(faults, None).expect_err("a way to lose the write"));
     }
 }

@@ -172,6 +172,13 @@ pub trait Transport {
 pub trait Storage {
     /// This node's own folder.
     fn disk(&self) -> Arc<dyn Disk>;
+
+    /// The last note that a process with this folder has left, since the machine has booted. That process has ended.
+    fn note(&mut self) -> Vec<u8>;
+
+    /// Replaces the note, which is in memory and has at most 4,000 bytes. It outlasts the process, and does not go back with the disk.
+    /// A machine without such memory keeps none.
+    fn leave_note(&mut self, note: &[u8]) -> std::io::Result<()>;
 }
 
 /// Work on other threads.

@@ -9,7 +9,8 @@
 //! - The members never change. A replica that moves to another host keeps its seat, and a [`fence`] shuts out the old one.
 //!   Before that, the other two take over all that it has helped to commit: see `group/handover.rs`.
 //!   A machine that is replaced under its name is shut out by a later [`tenure`].
-//! - A replica may restart with an empty or an old disk, because it runs the [`recovery`] protocol after every start.
+//! - A replica may restart with an empty or an old disk, because it runs the [`recovery`] protocol after every start,
+//!   unless a [`note`] in its machine's memory shows that the disk is neither.
 //!   One with the disk of another cluster is kept out by its [`identity`], and one of another history by its [`branches`].
 //!   If more than one disk has gone back, their [`seal`]s or the [`roll_call`] show it, and the servers wait.
 //! - Election timeouts are staggered in a fixed order, and not random.
@@ -24,6 +25,7 @@ mod fence;
 mod group;
 mod identity;
 mod members;
+mod note;
 mod peers;
 mod preference;
 mod raft_store;
@@ -44,6 +46,7 @@ pub(crate) use group::{Conditions, ConfirmedRead, Group, TICK};
 pub use identity::identify;
 pub(crate) use identity::{Identity, cluster_of};
 pub(crate) use members::Members;
+pub(crate) use note::Coverage;
 pub(crate) use peers::{Envelope, Gossip, PeerEvent, PeerMessage, Peers};
 pub(crate) use roll_call::{Holdings, Lack, Loss, Obstacle, Testimony};
 pub use seal::{Seal, reseal};

@@ -33,6 +33,7 @@ use super::{
     branches::OwnHistory,
     fence::Fence,
     identity::Identity,
+    note::{Coverage, Notepad, Resumption},
     roll_call::{Holdings, Loss, Testimony},
     seal::Sealer,
     tenure::{self, Tenures},
@@ -160,6 +161,14 @@ pub(crate) struct Peers {
     /// Those of its mates.
     tenures: Tenures,
     tenures_file: Writer<Tenures>,
+    /// Until it has a tenure, this has its predecessor's note, for as long as it may resume by that.
+    notepad: Notepad,
+    /// What its own note is to have. Only a server with just two mates has a voucher.
+    coverage: Coverage,
+    voucher: Option<NodeId>,
+    resumption: Option<Resumption>,
+    /// For [`Peers::take_resumed`].
+    resumed_logs: Option<usize>,
     /// Until its roll call is over, if that is to hear the hosts.
     pub(crate) hosts: Option<HostWitnesses>,
     /// If it has the cut log, and is to hear the hosts.
@@ -246,6 +255,11 @@ impl Peers {
             told_loss: None,
             tenures_file: Writer::new(tenure::FILE, tenures.clone()),
             tenures,
+            notepad: Notepad::default(),
+            coverage: Coverage::default(),
+            voucher: None,
+            resumption: None,
+            resumed_logs: None,
             hosts: None,
             summons: None,
             may_found,

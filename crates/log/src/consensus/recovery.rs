@@ -19,7 +19,8 @@
 //! Objects Without Stable Storage", 2017) show that such a protocol is unsafe if what a replica said before it lost its
 //! state still counts towards a quorum. Guards 1 and 2 are for that case.
 //!
-//! That is safe while one disk of three has gone back. The [roll call](super::roll_call) is for more.
+//! That is safe while one disk of three has gone back. The [roll call](super::roll_call) is for more. A server whose
+//! [note](super::note) shows that its disk has not gone back needs neither.
 
 use std::collections::BTreeMap;
 

@@ -16,6 +16,8 @@
 //! that is committed meanwhile is on the other two disks. For a predecessor to count again, the third server must lose its disk too.
 //! The predecessor is then a second old disk among three, which no log survives.
 //!
+//! A process that [resumes](super::note) needs only one mate, as its predecessor has ended, and both know of those before that.
+//!
 //! That alone is safe, but two machines would take the seat from each other for ever. So a process takes no tenure while a mate
 //! still hears the one that has it. If that lasts, its folder is marked as replaced, and no server starts on it again.
 
@@ -48,6 +50,14 @@ impl Tenure {
         let number = latest.into_iter().chain(own).map(|earlier| earlier.number + 1).fold(clock, u64::max);
         Some(Tenure { incarnation: io.incarnation(), number, nonce: io.random() }).filter(|&new| Some(new) > latest)
     }
+
+    /// One for a process that [resumes](super::note) the `noted` one, in a folder that has had this one last. It keeps their number, and
+    /// so is below any that a process has taken after a roll call, whatever the clocks say.
+    pub(super) fn next_after(self, io: &mut dyn Io, noted: Tenure) -> Option<Tenure> {
+        let nonce = self.nonce.checked_add(1 + (io.random() >> 32))?;
+        let follows = self >= noted && self.number == noted.number && noted.incarnation == io.incarnation();
+        follows.then_some(Tenure { nonce, ..self })
+    }
 }
 
 /// The greatest tenure that is known of each of some seats.
@@ -66,6 +76,10 @@ impl Tenures {
 
     pub(super) fn incarnation(&self, seat: NodeId) -> Option<Incarnation> {
         self.of(seat).map(|tenure| tenure.incarnation)
+    }
+
+    pub(super) fn learn_all(&mut self, other: &Tenures) {
+        other.0.iter().for_each(|(&seat, &tenure)| _ = self.learn(seat, Some(tenure)));
     }
 
     /// Takes a tenure, and returns whether it is news.

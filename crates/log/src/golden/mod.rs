@@ -347,7 +347,7 @@ fn written(format: u32) -> Stored {
     for (_, log) in LOGS {
         wal.write(log, VOTE, &range());
     }
-    wal.finish_first_checkpoint(&[]).unwrap();
+    wal.finish_first_checkpoint(0, &[]).unwrap();
     let file = disk.open(WAL).unwrap();
     let (last, _) = cutwater_runtime::segment::scan_from(&file, 0).map_while(Result::ok).last().unwrap();
     file.truncate(last.end()).unwrap();

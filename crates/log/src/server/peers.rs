@@ -2,7 +2,7 @@
 
 use std::io;
 
-use cutwater_runtime::{Event, Fatal, Io, Link, NodeId};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
 use cutwater_topology::Publisher;
 
 use super::LogServer;
@@ -21,7 +21,7 @@ impl LogServer {
             self.take_stock()?;
         }
         let event = self.peers.handle(io, link, event)?;
-        self.follow_peers()?;
+        self.follow_peers(io.now())?;
         match event {
             PeerEvent::Received(envelopes) => {
                 if !envelopes.is_empty() {
@@ -99,7 +99,9 @@ impl LogServer {
     }
 
     /// Tells the logs of the peers that no longer count, and then of those that have a new link.
-    pub(super) fn follow_peers(&mut self) -> io::Result<()> {
+    pub(super) fn follow_peers(&mut self, now: Instant) -> io::Result<()> {
+        let resumed = self.peers.take_resumed().unwrap_or(0);
+        self.replicas.iter_mut().take(resumed).for_each(|replica| replica.group.resume());
         self.forget_moved_peers();
         for peer in self.peers.take_shut_out() {
             self.on_disconnect(peer);
@@ -110,9 +112,13 @@ impl LogServer {
             self.told_leads_cuts = None;
             self.slow_peers.on_link_change(peer, true);
             self.peers.send(peer, &Envelope::Usage(self.disk.space.usage()));
+            let is_alone = self.peers.is_alone_with(now, peer);
             for replica in &mut self.replicas {
                 replica.forget_claim(peer);
                 replica.group.on_connect(peer, &mut self.peers)?;
+                if is_alone && replica.group.members.contains(peer) {
+                    replica.group.hasten_election();
+                }
             }
         }
         Ok(())

@@ -44,6 +44,7 @@ pub(crate) use archive_index::ArchiveIndex;
 use bytes::Bytes;
 pub(crate) use cutwater_runtime::is_damage;
 use cutwater_runtime::{Disk, File, record::Corruption, segment};
+pub(crate) use durable_length::WalEnd;
 pub(crate) use entries::{Entry, EntryRange};
 pub(crate) use note_files::NoteFiles;
 pub(crate) use row_files::RowFile;

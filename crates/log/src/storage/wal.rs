@@ -20,7 +20,7 @@ use cutwater_runtime::{Disk, File, Instant, Io, Job, record};
 use cutwater_topology::Publisher;
 
 use super::{
-    EntryRange, LogFiles, Vote, durable_length, number_of, survey,
+    EntryRange, LogFiles, Vote, WalEnd, durable_length, number_of, survey,
     wal_file::{self, WalFile},
 };
 
@@ -60,7 +60,9 @@ pub(crate) struct Wal {
     bytes_since_checkpoint: usize,
     written: Lsn,
     durable: Lsn,
-    syncing: Option<Job<io::Result<Lsn>>>,
+    /// Where that is in the files. Until the first checkpoint, it is where the last process has left them.
+    end: WalEnd,
+    syncing: Option<Job<io::Result<(Lsn, WalEnd)>>>,
     /// When the latest batch was started.
     started: Instant,
     /// How long the last batch that has ended took.
@@ -137,6 +139,7 @@ impl Wal {
             bytes_since_checkpoint: 0,
             written: Lsn(0),
             durable: Lsn(0),
+            end: recorded.into_values().next_back().unwrap_or_default(),
             syncing: None,
             started: Instant::START,
             last_took: Duration::ZERO,
@@ -161,8 +164,8 @@ impl Wal {
     }
 
     /// Completes the first checkpoint, which the caller has written, and blocks until it is durable. What a killed
-    /// process had written may not be durable yet, and a replica must not acknowledge it until it is.
-    pub(crate) fn finish_first_checkpoint(&mut self, archives: &[Arc<dyn File>]) -> io::Result<()> {
+    /// process had written may not be durable yet, and a replica must not acknowledge it until it is. The `writer` is a random number.
+    pub(crate) fn finish_first_checkpoint(&mut self, writer: u64, archives: &[Arc<dyn File>]) -> io::Result<()> {
         let mut file = WalFile::create(&*self.files.disk, DRAFT)?;
         let length = file.commit(std::mem::take(&mut self.buffer))?;
         self.durable = self.written;
@@ -174,7 +177,8 @@ impl Wal {
         lengths.prepare_for(1)?;
         disk.rename(DRAFT, &name)?;
         disk.sync_names().inspect_err(|_| drop(disk.remove(&name)))?;
-        durable_length::commit(&*lengths, length)?;
+        self.end = WalEnd { writer: Some(writer), file: self.number, length };
+        durable_length::commit(&*lengths, self.end)?;
         remove_files_before(&self.files, self.number)?;
         self.checkpoint = Checkpoint::Done(Some(WalFile::create(&**disk, NEXT)?));
         (self.file, self.lengths) = (Some(Arc::new(file.into())), Some(lengths));
@@ -209,6 +213,11 @@ impl Wal {
     /// All writes up to this one are on the disk.
     pub(crate) fn durable(&self) -> Lsn {
         self.durable
+    }
+
+    /// Where the last of those ends.
+    pub(crate) fn end(&self) -> WalEnd {
+        self.end
     }
 
     pub(crate) fn is_full(&self) -> bool {
@@ -268,7 +277,7 @@ impl Wal {
     /// Collects the results of the jobs on other threads.
     pub(crate) fn collect(&mut self, io: &mut dyn Io) -> io::Result<()> {
         if let Some(synced) = self.syncing.as_mut().and_then(Job::finished) {
-            self.durable = synced?;
+            (self.durable, self.end) = synced?;
             self.syncing = None;
             (self.last_took, self.outrun_since) = (io.now() - self.started, None);
         }
@@ -297,7 +306,7 @@ impl Wal {
         }
         let (file, lengths) = self.file.clone().zip(self.lengths.clone()).expect("the first checkpoint is complete");
         let batch = std::mem::replace(&mut self.buffer, Vec::with_capacity(USUAL_BATCH_BYTES));
-        let lsn = self.written;
+        let (lsn, writer, number) = (self.written, self.end.writer, self.number);
         let disk = self.files.disk.clone();
         let is_first = std::mem::take(&mut self.is_new);
         (self.started, self.last_was_first, self.is_first) = (io.now(), self.is_first, is_first);
@@ -306,7 +315,8 @@ impl Wal {
                 disk.sync_names()?;
             }
             let length = file.lock().expect("no panic under the lock").commit(batch)?;
-            durable_length::commit(&*lengths, length).map(|()| lsn)
+            let end = WalEnd { writer, file: number, length };
+            durable_length::commit(&*lengths, end).map(|()| (lsn, end))
         }));
     }
 }

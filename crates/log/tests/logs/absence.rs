@@ -14,12 +14,12 @@ use crate::{
 const MINUTE: Duration = Duration::from_secs(60);
 const SERVERS: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 
-fn rotations() -> [[NodeId; 3]; 3] {
+pub fn rotations() -> [[NodeId; 3]; 3] {
     [0, 1, 2].map(|first| [0, 1, 2].map(|step| SERVERS[(first + step) % 3]))
 }
 
 /// One write, and then a minute without the third.
-fn long_without(third: NodeId) -> Cluster {
+pub fn long_without(third: NodeId) -> Cluster {
     let mut cluster = Cluster::small();
     cluster.write(SOURCE);
     cluster.world.cut_power(third);
@@ -27,14 +27,14 @@ fn long_without(third: NodeId) -> Cluster {
     cluster
 }
 
-fn reunite(cluster: &mut Cluster, third: NodeId) {
+pub fn reunite(cluster: &mut Cluster, third: NodeId) {
     cluster.world.heal();
     cluster.world.start(third);
     cluster.settle();
 }
 
 #[track_caller]
-fn assert_stays_stopped(cluster: &mut Cluster) {
+pub fn assert_stays_stopped(cluster: &mut Cluster) {
     cluster.world.run_for(2 * MINUTE);
     assert_stopped(cluster);
 }

@@ -26,6 +26,7 @@ mod random;
 mod recover;
 mod recovery;
 mod registry;
+mod resuming;
 mod slowness;
 mod stories;
 mod tenures;

@@ -9,6 +9,7 @@
 //! processes share a few cores (`affinity`).
 
 mod affinity;
+mod boot_memory;
 mod connection;
 mod datagrams;
 mod file_disk;
@@ -24,6 +25,7 @@ mod socket_folder;
 mod thread_pool;
 
 use std::{
+    cell::OnceCell,
     io,
     path::PathBuf,
     sync::{
@@ -33,7 +35,10 @@ use std::{
     time::{Duration, Instant as StdInstant, SystemTime},
 };
 
-use self::{affinity::Affinity, links::Links, rss::RssMonitor, schedstat::SchedulerStats, thread_pool::ThreadPool};
+use self::{
+    affinity::Affinity, boot_memory::BootMemory, links::Links, rss::RssMonitor, schedstat::SchedulerStats,
+    thread_pool::ThreadPool,
+};
 pub use self::{
     affinity::SmallProcesses,
     datagrams::Datagrams,
@@ -81,6 +86,9 @@ pub struct Process {
     incarnation: Incarnation,
     build: Build,
     disk: Arc<FileDisk>,
+    dir: PathBuf,
+    /// Opened at its first use, as few roles have any.
+    boot_memory: OnceCell<Option<BootMemory>>,
     thread_pool: ThreadPool,
     /// Each job holds a clone until it has finished.
     job_token: Arc<()>,
@@ -122,6 +130,7 @@ impl Process {
     pub fn new(config: Config) -> io::Result<Process> {
         let disk = Arc::new(FileDisk::for_role(&config.dir)?);
         let (incarnation, build) = (config.addresses.incarnation(config.me), config.build.clone());
+        let dir = config.dir.clone();
         let (links, waker) = Links::new(config)?;
         let waker = Waker(Arc::new((waker, AtomicBool::new(false))));
         let random = fastrand::Rng::with_seed(getrandom::u64().map_err(io::Error::other)?);
@@ -130,6 +139,8 @@ impl Process {
             incarnation,
             build,
             disk,
+            dir,
+            boot_memory: OnceCell::new(),
             thread_pool: ThreadPool::default(),
             job_token: Arc::default(),
             scheduler: SchedulerStats::open(),
@@ -290,6 +301,22 @@ impl Transport for Process {
 impl Storage for Process {
     fn disk(&self) -> Arc<dyn Disk> {
         self.disk.clone()
+    }
+
+    fn note(&mut self) -> Vec<u8> {
+        self.boot_memory().and_then(BootMemory::read).unwrap_or_default()
+    }
+
+    fn leave_note(&mut self, note: &[u8]) -> io::Result<()> {
+        self.boot_memory().map_or(Ok(()), |memory| memory.write(note))
+    }
+}
+
+impl Process {
+    fn boot_memory(&self) -> Option<&BootMemory> {
+        let warn = |error: &_| tracing::warn!(%error, "can leave no note in memory, so its next start needs both other replicas");
+        let open = || BootMemory::open(boot_memory::ROOT.as_ref(), &self.dir).inspect_err(warn).ok();
+        self.boot_memory.get_or_init(open).as_ref()
     }
 }
 

@@ -44,6 +44,12 @@ impl World {
         }
         self.kill(node);
         self.disk(node).lose_power();
+        self.note(node).clear();
+    }
+
+    /// The [note](crate::Storage::note) in a machine's memory. A test may clear it, as a reboot does, or put an earlier one back.
+    pub fn note(&mut self, node: NodeId) -> &mut Vec<u8> {
+        &mut self.nodes[node.0].machine.note
     }
 
     /// Freezes a node that is up, until [`World::resume`]. Its links stay open and its clocks go on.

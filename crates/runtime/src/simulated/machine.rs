@@ -53,6 +53,8 @@ pub(super) struct Machine {
     /// The machines whose name leads this one to their twin.
     pub(super) dials_twins: BTreeSet<NodeId>,
     pub(super) disk: Arc<SimulatedDisk>,
+    /// It lasts until the power is cut.
+    pub(super) note: Vec<u8>,
     /// Decides how long its steps, jobs and restarts take.
     pub(super) rng: Rng,
     /// What its role draws from.
@@ -92,6 +94,7 @@ impl Machine {
             vouched: None,
             dials_twins: BTreeSet::new(),
             disk: Arc::new(SimulatedDisk::new(rng.u64(..))),
+            note: Vec::new(),
             role_rng: rng.fork(),
             rng,
             build: Build::default(),
@@ -235,6 +238,15 @@ impl Transport for SimulatedIo<'_> {
 impl Storage for SimulatedIo<'_> {
     fn disk(&self) -> Arc<dyn Disk> {
         self.machine.disk.clone()
+    }
+
+    fn note(&mut self) -> Vec<u8> {
+        self.machine.note.clone()
+    }
+
+    fn leave_note(&mut self, note: &[u8]) -> std::io::Result<()> {
+        note.clone_into(&mut self.machine.note);
+        Ok(())
     }
 }
 

@@ -52,6 +52,14 @@ impl Group {
         }
     }
 
+    /// A majority has just come together. If it knows no leader, it campaigns within a few ticks, in its turn.
+    pub(crate) fn hasten_election(&mut self) {
+        if !self.knows_leader() && !self.is_recovering() {
+            let soon = self.raft.randomized_election_timeout() - self.raft.id as usize;
+            self.raft.election_elapsed = self.raft.election_elapsed.max(soon);
+        }
+    }
+
     /// Names the replica that is [too slow](crate::consensus::SlowPeers) to lead, if any. If it leads, an election
     /// starts.
     pub(crate) fn avoid(&mut self, node: Option<NodeId>) {

@@ -211,6 +211,16 @@ impl Group {
         self.recovery.is_some()
     }
 
+    /// Does without recovery, as its store has all that its seat has promised.
+    pub(crate) fn resume(&mut self) {
+        self.recovery = None;
+    }
+
+    /// Whether a folder that reaches the write-ahead log's durable end has all that this seat has promised.
+    pub(crate) fn is_covered_by_wal(&self) -> bool {
+        !self.is_recovering() && self.probe == Probe::Done
+    }
+
     /// Whether it is recovering, knows its target, and is being sent the entries up to there.
     pub(crate) fn is_catching_up(&self) -> bool {
         self.recovery.as_ref().is_some_and(|recovery| recovery.target().is_some())

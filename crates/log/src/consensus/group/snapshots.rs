@@ -84,6 +84,8 @@ impl Group {
         self.store_mut().rebase(snapshot, base)?;
         self.raft.raft_log.stable_snap(base.index);
         self.raft.on_persist_snap(base.index);
+        // Or a folder from before the snapshot would reach the note.
+        self.probe_disk();
         Ok(Some(state))
     }
 

@@ -10,6 +10,7 @@
 
 mod hosts;
 mod phase;
+mod resuming;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,6 +27,7 @@ use super::{Envelope, Peer, Peers};
 use crate::consensus::{
     Seal, Witness,
     identity::{Heard, Identity},
+    note::Resumption,
     roll_call::{Answer, Holdings, Loss, Stage, Testimony},
     tenure::{Tenure, Tenures},
 };
@@ -64,6 +66,11 @@ pub(crate) struct Standing {
     moved: AddressBook,
     /// Whether it hears another process in the peer's seat.
     has_other: bool,
+    /// Whether it hears none in the third.
+    is_alone: bool,
+    /// Whether it may yet [resume](crate::consensus::note), and what it has claimed for that.
+    may_resume: bool,
+    resumption: Option<Resumption>,
     /// On an admitted link this has only the branches, and the next four are empty.
     history: History,
     holdings: Holdings,
@@ -269,6 +276,7 @@ impl Peers {
         self.settle_identity(io)?;
         self.learn_from_standings(io)?;
         self.settle_tenure(io)?;
+        self.renew_note(io)?;
         self.told_loss = self.loss_to_tell(io.now()).cloned();
         for node in nodes {
             self.admit(io, node);
@@ -299,6 +307,9 @@ impl Peers {
             known: self.tenures.clone(),
             moved: self.fence.moved().clone(),
             has_other: false,
+            is_alone: false,
+            may_resume: self.may_resume(),
+            resumption: self.resumption,
             history: self.own.for_peer(peer),
             holdings: self.holdings,
             testimony,
@@ -367,7 +378,8 @@ impl Peers {
                 if let Some(tenure) = standing.tenure.filter(|_| is_with && peer.is_mate) {
                     self.own.note_branched(&*io.disk(), node, tenure.incarnation)?;
                 }
-                let said = |seat| if seat == node { standing.tenure } else { standing.known.of(seat) };
+                let own = standing.tenure.or_else(|| self.grant(greeted));
+                let said = |seat| if seat == node { own } else { standing.known.of(seat) };
                 succeeded.extend(mates.iter().filter(|&&seat| is_with && self.tenures.learn(seat, said(seat))));
             }
         }
@@ -415,11 +427,13 @@ impl Peers {
         }
         let (has_other, unheard_hosts) =
             (peer.holds_its_seat(io.now()), self.unheard_hosts(node, peer.starting_since()));
-        let pending = Standing { has_other, unheard_hosts, ..self.standing(node) };
+        let is_alone = peer.is_mate && self.is_alone_with(io.now(), node);
+        let pending = Standing { has_other, is_alone, unheard_hosts, ..self.standing(node) };
         let history = History { branches: pending.history.branches.clone(), ..History::default() };
         let (holdings, testimony, confirmed, unheard_hosts) = Default::default();
+        let (has_other, is_alone) = (false, false);
         let admitted =
-            Standing { has_other: false, history, holdings, testimony, confirmed, unheard_hosts, ..pending.clone() };
+            Standing { has_other, is_alone, history, holdings, testimony, confirmed, unheard_hosts, ..pending.clone() };
         let peer = self.peers.get_mut(&node).expect("a peer");
         for (greeted, standing) in [(&mut peer.admitted, admitted), (&mut peer.pending, pending)] {
             if let Some(greeted) = greeted.as_mut().filter(|it| it.told.as_ref() != Some(&standing)) {

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //!   Starting ── roll call, branch, tenure ──▶ CatchingUp ── logs recovered, folder sealed ──▶ CaughtUp
+//!            └─ a note, and its voucher ────┘
 //! ```
 
 use std::{collections::BTreeMap, time::Duration};
@@ -121,8 +122,11 @@ impl Peers {
 
     /// Takes a tenure once the roll call and the mates let it, and stops when another process has a later one.
     pub(super) fn settle_tenure(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
-        let heard = Vec::from_iter(self.mates().flatten().filter(|it| it.is_with(&self.identity)));
-        let latest = heard.iter().filter_map(|greeted| greeted.standing.known.of(self.me)).max();
+        let latest = self.heard_mates().filter_map(|greeted| greeted.standing.known.of(self.me)).max();
+        if self.may_resume() {
+            self.try_resuming(io, latest)?;
+        }
+        let heard = Vec::from_iter(self.heard_mates());
         let Phase::Starting { obstacle: before, since, .. } = &self.phase else {
             // One that has moved is for its supervisor to stop.
             let is_succeeded = latest > self.tenure() && latest.is_some_and(|it| it.incarnation == io.incarnation());
@@ -137,6 +141,7 @@ impl Peers {
         let obstacle = roll_call.check().err().map(|obstacle| self.explain(obstacle));
         if obstacle.is_none()
             && is_free
+            && !(self.may_resume() || heard.iter().any(|it| it.standing.may_resume))
             // It is sealed first, as its tenure would show that it is no longer the first.
             && !self.is_first_in_seat()
             && self.identity.cluster.is_some()
@@ -160,6 +165,10 @@ impl Peers {
         let since = if kind(before) == kind(&obstacle) { *since } else { io.now() };
         self.enter(Phase::Starting { obstacle, since, is_undone: self.is_undone() });
         Ok(())
+    }
+
+    fn heard_mates(&self) -> impl Iterator<Item = &Greeted> {
+        self.mates().flatten().filter(|it| it.is_with(&self.identity))
     }
 
     /// Whether its set has had nothing to lose: it hears of no cluster, or its three founders have yet to seal their folders.

@@ -1,0 +1,129 @@
+//! A server restarts while a mate is down, and shows by its note that its disk has not gone back.
+
+use cutwater_protocol::Position;
+use cutwater_runtime::{NodeId, simulated::Snapshot};
+
+use crate::{
+    absence::{assert_stays_stopped, long_without, reunite, rotations},
+    cluster::{Cluster, SECOND, SOURCE},
+};
+
+/// Stops a server, and takes a snapshot of its machine with the memory.
+fn stop_and_save(cluster: &mut Cluster, server: NodeId) -> (Vec<(NodeId, Snapshot)>, Vec<u8>) {
+    cluster.world.kill(server);
+    (cluster.snapshot(&[server]), cluster.world.note(server).clone())
+}
+
+fn restore(cluster: &mut Cluster, (volume, note): &(Vec<(NodeId, Snapshot)>, Vec<u8>)) {
+    cluster.world.kill(volume[0].0);
+    cluster.world.note(volume[0].0).clone_from(note);
+    cluster.roll_back(volume);
+}
+
+#[test]
+fn two_servers_restart_in_turn_beside_a_dead_third() {
+    for [one, other, dead] in rotations() {
+        let mut cluster = long_without(dead);
+        for (position, server) in (2..).zip([one, other, other, one]) {
+            let began = cluster.world.now();
+            cluster.world.restart(server);
+            assert_eq!(cluster.write(SOURCE), Position(position));
+            assert!(cluster.world.now() - began < 2 * SECOND, "{:?}", cluster.world.now() - began);
+        }
+        reunite(&mut cluster, dead);
+    }
+}
+
+#[test]
+fn a_note_outlasts_a_start_that_has_come_to_nothing() {
+    let [server, voucher, dead] = rotations()[0];
+    let mut cluster = long_without(dead);
+    cluster.world.pause(voucher);
+    for _ in 0..3 {
+        cluster.world.restart(server);
+        cluster.world.run_for(SECOND);
+    }
+    cluster.world.resume(voucher);
+    assert_eq!(cluster.write(SOURCE), Position(2));
+}
+
+#[test]
+fn a_reboot_a_copy_and_a_restart_of_both_wait_for_the_third() {
+    let faults: [fn(&mut Cluster, [NodeId; 2]); 3] = [
+        |cluster, [one, _]| cluster.world.cut_power(one),
+        |cluster, [one, _]| cluster.restart_on(one, Some(cluster.world.disk(one).image())),
+        |cluster, both| both.into_iter().for_each(|server| cluster.world.kill(server)),
+    ];
+    for ([one, other, dead], fault) in rotations().into_iter().zip(faults) {
+        let mut cluster = long_without(dead);
+        fault(&mut cluster, [one, other]);
+        [one, other].into_iter().for_each(|server| cluster.world.start(server));
+        assert_stays_stopped(&mut cluster);
+        reunite(&mut cluster, dead);
+        assert_eq!(cluster.write(SOURCE), Position(2));
+    }
+}
+
+/// One zone is reverted, while a second was away and the third is silent. The note names the one that was away, which has run all along.
+#[test]
+fn a_reverted_volume_waits_for_the_only_other_copy_of_a_write_however_often_it_starts() {
+    for [reverted, away, silent] in rotations() {
+        let mut cluster = Cluster::small();
+        cluster.world.isolate(&[away]);
+        cluster.world.run_for(60 * SECOND);
+        let old = cluster.snapshot(&[reverted]);
+        cluster.write(SOURCE);
+        // With no mate heard, the note falls back to a fixed one, which in some rotations is the one that was away.
+        cluster.world.pause(silent);
+        cluster.world.run_for(5 * SECOND);
+        cluster.roll_back(&old);
+        cluster.world.heal();
+        // Each start begins a later file of the write-ahead log.
+        for _ in 0..10 {
+            cluster.world.run_for(3 * SECOND);
+            cluster.world.restart(reverted);
+        }
+        assert_stays_stopped(&mut cluster);
+        cluster.world.resume(silent);
+        // The write that has timed out takes effect now, if it has waited at the silent one.
+        assert!([2, 3].map(Position).contains(&cluster.write(SOURCE)));
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_stopped_machine_that_is_restored_with_its_memory_finds_no_second_voucher() {
+    for [restored, voucher, away] in rotations() {
+        let mut cluster = Cluster::small();
+        cluster.world.isolate(&[away]);
+        cluster.world.run_for(60 * SECOND);
+        let machine = stop_and_save(&mut cluster, restored);
+        cluster.world.start(restored);
+        cluster.write(SOURCE);
+        cluster.world.cut_power(voucher);
+        restore(&mut cluster, &machine);
+        cluster.world.heal();
+        assert_stays_stopped(&mut cluster);
+        reunite(&mut cluster, voucher);
+        assert_eq!(cluster.write(SOURCE), Position(2));
+    }
+}
+
+#[test]
+fn nor_does_the_first_vouch_again() {
+    for [restored, voucher, third] in rotations() {
+        let mut cluster = long_without(third);
+        let machine = stop_and_save(&mut cluster, restored);
+        cluster.world.start(restored);
+        reunite(&mut cluster, third);
+        cluster.world.isolate(&[voucher]);
+        cluster.world.run_for(60 * SECOND);
+        cluster.write(SOURCE);
+        cluster.world.cut_power(third);
+        restore(&mut cluster, &machine);
+        cluster.world.heal();
+        assert_stays_stopped(&mut cluster);
+        reunite(&mut cluster, third);
+        assert_eq!(cluster.write(SOURCE), Position(3));
+    }
+}
