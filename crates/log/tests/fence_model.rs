@@ -203,6 +203,12 @@ impl State {
             Step::Crash(at, voucher) => {
                 let Process { has_tenure, takes_part, tenure, .. } = self.processes[at];
                 require(takes_part || has_tenure && !holds(Rule::Recovered))?;
+                // Until it has heard of a move, it has the mark by which it has taken over.
+                let knows = |of: usize| {
+                    !self.processes[of].exists || self.processes[at].known[PROCESSES[of].0].0 >= PROCESSES[of].1
+                };
+                let stays = (0..CLONE).filter(|&of| PROCESSES[of].0 == usize::from(voucher)).all(knows);
+                require(stays || faults.replaces || !holds(Rule::Stayer))?;
                 self = self.after(Step::Restart(at), faults, without)?;
                 self.processes[at].note = Some((tenure, voucher));
             }
@@ -395,15 +401,15 @@ fn each_rule_is_needed() {
 
 #[test]
 fn no_process_that_resumes_loses_the_write() {
-    for faults in [replacing(0, 4), replacing(1, 2), restoring(0, 3), restoring(1, 2)] {
+    for faults in [replacing(0, 3), replacing(1, 1), restoring(0, 2)] {
         println!("{faults:?}: {} states", search(faults, None).unwrap());
     }
 }
 
 #[test]
-#[ignore = "it takes minutes"]
+#[ignore = "it takes a quarter of an hour, and some gigabytes"]
 fn nor_does_one_after_more_restarts() {
-    for faults in [replacing(1, 3), restoring(0, 4), restoring(1, 3)] {
+    for faults in [restoring(1, 2), restoring(0, 3), replacing(0, 4), replacing(1, 3)] {
         println!("{faults:?}: {} states", search(faults, None).unwrap());
     }
 }
@@ -416,18 +422,26 @@ fn each_rule_of_notes_is_needed() {
         (Recovered, replacing(0, 2)),
         (OneVoucher, restoring(0, 2)),
         (Latest, restoring(0, 2)),
-        (Stayer, restoring(1, 2)),
     ] {
         println!("without {rule:?}: {:?}", search(faults, Some(rule)).expect_err("a way to lose the write"));
     }
+    assert!(asks_a_leftover(restoring(1, 2), Some(Stayer)) && !asks_a_leftover(restoring(1, 2), None));
+}
+
+/// Whether a restored machine can lose the write with a voucher that has been replaced. A search takes long to find this.
+fn asks_a_leftover(faults: Faults, without: Option<Rule>) -> bool {
+    use Step::*;
+    let before = [Move(3), Greet(1, 3), Greet(2, 3), Answer(1, 3), Crash(2, 0), Snapshot(2)];
+    let after = [Greet(1, 2), Greet(3, 2), Answer(2, 3), Write(1, 3), Restore(2), Resume(2, 0)];
+    let take = |state: State, step| state.after(step, faults, without);
+    let end = before.into_iter().chain(after).try_fold(State::start(faults.restarts), take);
+    end.is_some_and(|state| state.has_lost_the_write())
 }
 
 /// These are outside the fault model. The second is why no note outlasts a boot: a volume's snapshot would then be such a restore.
 #[test]
 fn memory_that_goes_back_can_lose_the_write() {
     let running_without_notes = Faults { restores_running: true, ..plain(0, 1) };
-    let stopped_beside_a_replaced_voucher = Faults { replaces: true, ..restoring(1, 2) };
-    for faults in [running_without_notes, stopped_beside_a_replaced_voucher] {
-        println!("{:?}", search(faults, None).expect_err("a way to lose the write"));
-    }
+    println!("{:?}", search(running_without_notes, None).expect_err("a way to lose the write"));
+    assert!(asks_a_leftover(Faults { replaces: true, ..restoring(1, 2) }, None));
 }

@@ -68,6 +68,10 @@ impl Runner for Story {
                 Some(other) => return Err(format!("an unknown disk: {other}").into()),
             },
             ("reseal", Some(server)) => _ = reseal(cluster.world.disk(server))?,
+            ("reboot", Some(server)) => {
+                cluster.world.note(server).clear();
+                cluster.world.restart(server);
+            }
             ("kill", Some(server)) => cluster.world.kill(server),
             ("isolate", Some(server)) => {
                 cluster.world.isolate(&[server]);

@@ -8,8 +8,15 @@ written at position 1
 written at position 2
 c is down
 
-# This is the price of the protocol. If one of those two restarts, it cannot know that its disk is up to date.
+# If one of those two restarts, a note in its machine's memory shows that its disk is up to date.
 restart b
+write
+---
+written at position 3
+c is down
+
+# This is the price of the protocol. After a reboot it cannot know.
+reboot b
 write
 ---
 the write times out
@@ -22,7 +29,7 @@ restart c disk=empty
 wait ms=3000
 read
 ---
-the log ends at position 3
+the log ends at position 4
 all have recovered
 
 # Two copies may both be old, and a may be behind. So all wait, though these copies are the latest.
@@ -42,5 +49,5 @@ reseal b
 wait ms=5000
 write
 ---
-written at position 4
+written at position 5
 all have recovered
