@@ -531,6 +531,7 @@ fn a_log_host_that_has_joined_is_replaced_under_its_name_while_the_logs_wait_for
         let mut replicas = cluster.replicas(Publisher::Registry);
         replicas.sort_by_key(|&replica| cluster.node(replica).host);
         kill_host_of(cluster, replicas[2]);
+        cluster.world().note(replicas[0]).clear();
         cluster.world().restart(replicas[0]);
         cluster.sleep(LONG).await;
         assert_eq!(cluster.node(replicas[2]).host, host(3).name);

@@ -5,7 +5,7 @@
 //! process finds a sound folder that reaches that end, it has all that its predecessor has promised. It then *resumes*: it goes on as
 //! that one would after a pause, with no roll call and no recovery. The rules are:
 //!
-//! 1. Only a process that has caught up leaves a note, and only for the logs that have recovered.
+//! 1. Only a process that has caught up or resumed leaves a note, and only for the logs that have recovered.
 //! 2. The note names one mate, the *voucher*, and none that is about to move. It also has the tenures that the process knows.
 //! 3. The next process claims a [tenure](super::tenure) just after the note's. The voucher grants that only while it has caught up, and knows of
 //!    no later one. Every other way to the seat passes the voucher too, so a note counts once, though a stopped machine be restored

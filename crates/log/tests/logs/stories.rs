@@ -6,6 +6,7 @@
 //! read                                 it reads the source back
 //! backup SERVER                        takes a copy of its disk
 //! restart SERVER [disk=empty|backup]   starts it anew, also if it is down
+//! reboot SERVER                        the same, and its machine's memory is lost
 //! reseal SERVER                        `cutwater reseal`
 //! kill SERVER
 //! isolate SERVER                       cuts it off, and waits until its links have closed

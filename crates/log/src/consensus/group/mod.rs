@@ -365,6 +365,10 @@ impl Group {
         {
             tracing::debug!("{:?}: recovered", self.log);
             self.recovery = None;
+            // No note may cover it before its term is durable too.
+            if let Some(&(lsn, _)) = self.writes.back().filter(|_| self.probe != Probe::Wanted) {
+                self.probe = Probe::Written(lsn);
+            }
         }
         let last_write = self.writes.back().map_or(wal.durable(), |&(lsn, _)| lsn);
         for message in std::mem::take(&mut self.raft.msgs) {

@@ -48,8 +48,10 @@ impl Peers {
 
     /// It must have every tenure that the process has told of, or its successor could vouch for one note twice.
     pub(super) fn renew_note(&mut self, io: &mut dyn Io) -> io::Result<()> {
-        let (Phase::CaughtUp(tenure), Some(voucher)) = (&self.phase, self.voucher) else { return Ok(()) };
-        let (coverage, tenure, known) = (self.coverage, *tenure, &self.tenures);
+        // One that has resumed has a note already, and any other has given up its predecessor's.
+        let is_whole = self.has_caught_up() || self.notepad.note().is_some();
+        let Some((tenure, voucher)) = self.tenure().zip(self.voucher).filter(|_| is_whole) else { return Ok(()) };
+        let (coverage, known) = (self.coverage, &self.tenures);
         let is_current =
             |it: &Note| (it.coverage, it.tenure, it.voucher, &it.known) == (coverage, tenure, voucher, known);
         if self.notepad.note().is_some_and(is_current) {
@@ -81,8 +83,9 @@ impl Peers {
         if let Some(Resumption { tenure, .. }) = self.resumption.take_if(|it| latest == Some(it.tenure)) {
             tracing::info!("goes on without one of its mates, as its folder has all that its last process had noted");
             (self.hosts, self.resumed_logs) = (None, Some(coverage.logs));
+            (self.coverage, self.voucher) = (coverage, Some(voucher));
             self.enter(Phase::CatchingUp(tenure));
-            return self.notepad.write(io, None);
+            return Ok(());
         }
         let heard = |peer: &Peer| peer.greeted().is_some_and(|it| self.is_witness(it));
         let hears_both = self.peers.values().filter(|peer| peer.is_mate).all(heard);
