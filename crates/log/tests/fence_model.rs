@@ -61,8 +61,8 @@ enum Rule {
     OneVoucher,
     /// That mate vouches only if it knows of no later tenure, and then knows of one.
     Latest,
-    /// A note names no mate that is about to move.
-    Stayer,
+    /// Before a move the two that stay shut the leaver out, and so their notes do not name it.
+    Handover,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -153,10 +153,13 @@ impl State {
             Step::Move(new) => {
                 let is_moving = self.processes.iter().any(|process| process.exists && !process.has_joined);
                 require(!(self.processes[new].exists || is_moving && holds(Rule::OneAtATime)))?;
-                let names_it = |it: &Process| it.note.is_some_and(|(_, seat)| usize::from(seat) == PROCESSES[new].0);
-                require(
-                    new != CLONE && (faults.replaces || !holds(Rule::Stayer) || !self.processes.iter().any(names_it)),
-                )?;
+                require(new != CLONE)?;
+                if faults.notes && !faults.replaces && holds(Rule::Handover) {
+                    for at in (0..PROCESSES.len()).filter(|&at| PROCESSES[at].0 != PROCESSES[new].0) {
+                        require(self.processes[at].takes_part || !self.processes[at].exists)?;
+                        self.learn(at, PROCESSES[new].0, (PROCESSES[new].1, 0, 0), true);
+                    }
+                }
                 self.processes[new].exists = true;
                 for (at, (seat, incarnation)) in PROCESSES.into_iter().enumerate() {
                     if self.processes[at].exists && (at == new || holds(Rule::Layout)) {
@@ -203,12 +206,6 @@ impl State {
             Step::Crash(at, voucher) => {
                 let Process { has_tenure, takes_part, tenure, .. } = self.processes[at];
                 require(takes_part || has_tenure && !holds(Rule::Recovered))?;
-                // Until it has heard of a move, it has the mark by which it has taken over.
-                let knows = |of: usize| {
-                    !self.processes[of].exists || self.processes[at].known[PROCESSES[of].0].0 >= PROCESSES[of].1
-                };
-                let stays = (0..CLONE).filter(|&of| PROCESSES[of].0 == usize::from(voucher)).all(knows);
-                require(stays || faults.replaces || !holds(Rule::Stayer))?;
                 self = self.after(Step::Restart(at), faults, without)?;
                 self.processes[at].note = Some((tenure, voucher));
             }
@@ -425,7 +422,7 @@ fn each_rule_of_notes_is_needed() {
     ] {
         println!("without {rule:?}: {:?}", search(faults, Some(rule)).expect_err("a way to lose the write"));
     }
-    assert!(asks_a_leftover(restoring(1, 2), Some(Stayer)) && !asks_a_leftover(restoring(1, 2), None));
+    assert!(asks_a_leftover(restoring(1, 2), Some(Handover)) && !asks_a_leftover(restoring(1, 2), None));
 }
 
 /// Whether a restored machine can lose the write with a voucher that has been replaced. A search takes long to find this.
