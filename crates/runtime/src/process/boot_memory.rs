@@ -1,4 +1,4 @@
-//! A page of memory that outlasts its process and not the machine's boot: a file in `/dev/shm`, named after the node's folder.
+//! A page of memory that outlasts its process and not the machine's boot: a file under [`root`], named after the node's folder.
 //!
 //! One process at a time has it, by a lock, so whoever reads it knows that the writer has ended. No other user can write it.
 
@@ -9,7 +9,7 @@ use std::{
         ffi::OsStrExt,
         fs::{DirBuilderExt, FileExt, MetadataExt},
     },
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use rustix::{
@@ -20,11 +20,17 @@ use sha2::{Digest, Sha256};
 
 use crate::record;
 
-pub(super) const ROOT: &str = "/dev/shm";
+const SHARED_MEMORY: &str = "/dev/shm";
 const TMPFS_MAGIC: i64 = 0x0102_1994;
 const PAGE_BYTES: usize = 4096;
 const PRIVATE: u32 = 0o700;
 const PERMISSIONS: u32 = 0o777;
+
+/// The folder that systemd gives a service, as it may clear that one's shared memory whenever it stops.
+pub(super) fn root() -> PathBuf {
+    let given = std::env::var_os("RUNTIME_DIRECTORY").and_then(|paths| std::env::split_paths(&paths).next());
+    given.unwrap_or_else(|| SHARED_MEMORY.into())
+}
 
 pub(super) struct BootMemory(File);
 
@@ -75,7 +81,7 @@ mod tests {
 
     #[test]
     fn a_note_is_read_only_for_its_folder_once_its_writer_is_gone_and_where_no_other_user_can_write() {
-        let root = tempfile::tempdir_in(ROOT).unwrap();
+        let root = tempfile::tempdir_in(SHARED_MEMORY).unwrap();
         let open = |folder: &str| BootMemory::open(root.path(), Path::new(folder));
         let writer = open("a").unwrap();
         [&b"a long note"[..], b"short"].into_iter().for_each(|note| writer.write(note).unwrap());

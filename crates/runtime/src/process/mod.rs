@@ -315,7 +315,7 @@ impl Storage for Process {
 impl Process {
     fn boot_memory(&self) -> Option<&BootMemory> {
         let warn = |error: &_| tracing::warn!(%error, "can leave no note in memory, so its next start needs both other replicas");
-        let open = || BootMemory::open(boot_memory::ROOT.as_ref(), &self.dir).inspect_err(warn).ok();
+        let open = || BootMemory::open(&boot_memory::root(), &self.dir).inspect_err(warn).ok();
         self.boot_memory.get_or_init(open).as_ref()
     }
 }
