@@ -71,9 +71,12 @@ pub struct Settings {
     /// How long history is kept, so that a watch can resume, as in 5s, 10m or 1h [default: 10m, or with --join the cluster's]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub retention: Option<Duration>,
-    /// Programs and query evaluators leave a host that has been silent for this long, or slow for twice as long. A log server leaves one that has been silent for twice as long
+    /// Programs and query evaluators leave a host that has been silent for this long, or slow for twice as long. Log servers and gateways leave one that has been silent for twice as long
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
     move_after: Duration,
+    /// Keep log servers off this host, as far as others can take them. That suits a machine which may be taken away at any time
+    #[arg(long)]
+    no_logs: bool,
     // A fixed pace can save CPU: on five small hosts 100 ms took 3.3 cores with a p99 of 412 ms, and 37 ms took 3.9
     // with 548 ms. Off, as the pace now follows the wait for CPU by itself. Fix it for measuring. See
     // journal/adaptive-pace.md.
@@ -103,6 +106,7 @@ impl Settings {
         HostReport {
             build: self.build(),
             ends_holds: self.max_format >= Some(FORMAT),
+            takes_no_logs: self.no_logs,
             retention,
             ..HostReport::default()
         }

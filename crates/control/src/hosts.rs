@@ -3,7 +3,7 @@
 //! A host is *silent* while none of its nodes reports, and *slow* while a third of its programs and evaluators trail their
 //! other copies. One that stays so is *avoided*: those nodes leave it, and none comes for a while, twice as long each time.
 //!
-//! One that stays silent for twice as long is *dead*, and its log servers leave it too, however many hosts are unwell. So does a
+//! One that stays silent for twice as long is *dead*, and its log servers and gateways leave it too, however many hosts are unwell. So does a
 //! log server that alone is silent, as on a failed disk, after twice as long again: it may be only slow to start.
 //!
 //! Time counts only while this replica keeps looking, as one that was paused or cut off finds everybody silent. All three
@@ -157,9 +157,23 @@ impl Hosts {
 
     /// Whether a log server is to leave its host.
     pub(super) fn is_dead(&self, now: Instant, id: NodeId, server: &Node) -> bool {
-        let (state, timeout) = (self.hosts.get(&server.host).map(|record| record.state), self.timeout * DEAD_FACTOR);
-        state.is_some_and(|(state, since)| state == HostState::Silent && now - since >= timeout)
-            || self.silent_logs.get(&(id, server.incarnation)).is_some_and(|&at| now - at >= timeout * DEAD_FACTOR)
+        let timeout = self.timeout * DEAD_FACTOR * DEAD_FACTOR;
+        self.is_host_dead(now, &server.host)
+            || self.silent_logs.get(&(id, server.incarnation)).is_some_and(|&at| now - at >= timeout)
+    }
+
+    pub(super) fn is_host_dead(&self, now: Instant, host: &str) -> bool {
+        let state = self.hosts.get(host).map(|record| record.state);
+        state.is_some_and(|(state, since)| state == HostState::Silent && now - since >= self.timeout * DEAD_FACTOR)
+    }
+
+    /// Whether it is dead, and its supervisor is silent too.
+    pub(super) fn is_gone(&self, now: Instant, host: &str) -> bool {
+        self.is_host_dead(now, host) && self.hosts[host].processes(now).is_none()
+    }
+
+    pub(super) fn takes_no_logs(&self, host: &str) -> bool {
+        self.hosts.get(host).is_some_and(|record| record.report.takes_no_logs)
     }
 
     /// Whether a host could start a node now, and would run it well.

@@ -3,7 +3,7 @@
 //! Like the [rollout](super::rollout) it is a reconciler, whose every step is a compare-and-swap of the catalog. Its order is:
 //!
 //! 1. Every node leaves a host that is draining. Programs and evaluators leave one that is [avoided](super::hosts). A log
-//!    server leaves if it or its host is dead, since its logs would stop at the next restart of another replica.
+//!    server leaves if it or its host is dead, since its logs have no replica to spare. Gateways leave a dead host too, which then [retires](retirement).
 //!    A node whose port something else has "moves" to another port of its host. A program or an evaluator that is silent,
 //!    loading or trailing leaves a host whose disk is failing. Log servers, gateways and workers [leave their siblings](separation).
 //!    A staged program whose hosts are all down gets a copy elsewhere at once: its revision waits, and it has yet to be built anyway.
@@ -21,6 +21,7 @@
 //! So it is while another replica's disk hangs. It goes only to a disk with room for it, as one that is short refuses all its logs' writes.
 
 mod gateways;
+mod retirement;
 mod separation;
 
 use std::{collections::BTreeSet, time::Duration};
@@ -40,8 +41,9 @@ pub(super) const CAUGHT_UP: Duration = Duration::from_millis(500);
 const REBUILDS_PER_HOST: usize = 8;
 /// Evaluators that are out of use are kept for this long, so that a watch can finish the event that it is in.
 const OLD_EVALUATORS_KEPT: Duration = Duration::from_secs(10);
-/// Clients have learned where one gateway has gone within this time, and only then does the next move.
-const GATEWAYS_LEARNED: Duration = Duration::from_secs(2);
+/// Clients have learned where one gateway has gone within this time, and only then does the next move. An idle one asks every 2 s,
+/// and may first wait for a dead address.
+const GATEWAYS_LEARNED: Duration = Duration::from_secs(5);
 /// The least that a log server or a gateway, and an evaluator, count for. So an idle cluster keeps room for its load.
 const SERVER_COST: u64 = 200;
 const EVALUATOR_COST: u64 = 50;
@@ -125,7 +127,8 @@ impl Mover {
         }
         self.unfitting = std::mem::take(&mut plan.unfitting);
         if plan.moves.is_empty() && plan.leaving == catalog.leaving {
-            let step = plan.scale_gateways(&families, unchanged_for).or_else(|| plan.reshard(unchanged_for));
+            let step = plan.retire().map(Ok).or_else(|| plan.scale_gateways(&families, unchanged_for));
+            let step = step.or_else(|| plan.reshard(unchanged_for));
             if let Some(step) = step.or_else(|| catalog.add_relays()) {
                 return or_log(step);
             }
@@ -144,6 +147,9 @@ impl Mover {
         let mut next = or_log(catalog.move_nodes(&plan.moves))?;
         for &(node, _) in plan.moves.iter().filter(|&&(node, host)| layout.node(node).host == machines[host].name) {
             self.hosts.wanted_port(now, layout, node).into_iter().for_each(|port| next.raise_port(node, port));
+        }
+        for &(id, _) in plan.moves.iter().filter(|&&(id, _)| plan.is_gateway_of_dead_host(id)) {
+            next.note_home(id, &layout.node(id).host);
         }
         next.leaving = plan.leaving;
         Some(next)
@@ -204,8 +210,8 @@ impl<'a> Plan<'a> {
                 }
             }
         }
-        let is_open =
-            layout.hosts.iter().map(|it| !it.is_draining && hosts.can_take_nodes(now, &it.host.name)).collect();
+        let is_member = |it: &Member| !it.is_draining && !catalog.is_joining(&it.host.name);
+        let is_open = layout.hosts.iter().map(|it| is_member(it) && hosts.can_take_nodes(now, &it.host.name)).collect();
         let balancer = Balancer::new(machines, placed);
         let (moves, leaving, unfitting) = Default::default();
         Some(Plan { now, catalog, layout, hosts, balancer, nodes, is_open, rebuilding, moves, leaving, unfitting })
@@ -234,8 +240,10 @@ impl<'a> Plan<'a> {
                         || lacks_port
                         || lacks_disk
                         || self.is_stranded(copies, worker);
-                    if (is_to_leave || crowded == Some(copy)) && !must_wait && self.can_spare(copies, copy, worker) {
-                        let suited = self.hosts_for(id, copies, is_to_leave);
+                    let home = self.home_to_return_to(id, copies).filter(|_| !lacks_port);
+                    let is_to_move = is_to_leave || home.is_some() || crowded == Some(copy);
+                    if is_to_move && !must_wait && self.can_spare(copies, copy, worker) {
+                        let suited = home.map_or_else(|| self.hosts_for(id, copies, is_to_leave), |home| vec![home]);
                         match kind {
                             NodeKind::Log { .. } => self.hand_over(index, copies, suited, is_unsettled),
                             _ => self.move_away(index, suited),
@@ -249,7 +257,8 @@ impl<'a> Plan<'a> {
     fn leaves_unasked(&self, id: NodeId) -> bool {
         let node @ Node { kind, host, .. } = self.layout.node(id);
         match kind {
-            NodeKind::Log { .. } => self.hosts.is_dead(self.now, id, node),
+            NodeKind::Log { .. } => self.hosts.is_dead(self.now, id, node) || self.hosts.takes_no_logs(host),
+            NodeKind::Gateway => self.is_gateway_of_dead_host(id),
             _ => kind.moves_by_itself() && self.hosts.is_avoided(self.now, host),
         }
     }
@@ -330,7 +339,8 @@ impl<'a> Plan<'a> {
 
     /// Where a node may go. Unless it `must_leave`, that is only further from its siblings.
     ///
-    /// A log's replicas share a host or a zone only for want of others, and not as one of those is down for a while.
+    /// A log's replicas share a host or a zone only for want of others, and not as one of those is down for a while. They share a
+    /// zone rather than wait for a host that is dead or takes no logs, but not a host: its disk would be a write's only one.
     fn hosts_for(&self, id: NodeId, copies: &[Vec<NodeId>], must_leave: bool) -> Vec<usize> {
         let (layout, separates) = (self.layout, self.separates(id, copies));
         let siblings = || copies.iter().filter(|copy| copy[0] != id).map(|copy| layout.node(copy[0]));
@@ -338,9 +348,16 @@ impl<'a> Plan<'a> {
             let Host { name, zone } = &layout.hosts[host].host;
             (siblings().any(|it| it.host == *name), siblings().any(|it| it.zone.is_some() && it.zone == *zone))
         };
-        let least = (0..layout.hosts.len()).filter(|&host| !layout.hosts[host].is_draining).map(shares).min();
+        let members = || (0..layout.hosts.len()).filter(|&host| !layout.hosts[host].is_draining);
+        let takes_logs = |&host: &usize| {
+            let name = &layout.hosts[host].host.name;
+            !self.hosts.is_host_dead(self.now, name) && !self.hosts.takes_no_logs(name)
+        };
+        let least_at_hand = members().filter(takes_logs).map(shares).min().filter(|&(shares_host, _)| !shares_host);
+        let least = least_at_hand.or_else(|| members().map(shares).min());
         let is_log = matches!(layout.node(id).kind, NodeKind::Log { .. });
-        let is_apart = |&host: &usize| self.is_open[host] && (!is_log || Some(shares(host)) == least);
+        let is_apart =
+            |&host: &usize| self.is_open[host] && (!is_log || takes_logs(&host) && Some(shares(host)) == least);
         (0..layout.hosts.len()).filter(is_apart).filter(|&host| must_leave || separates(host)).collect()
     }
 
@@ -407,7 +424,7 @@ impl<'a> Plan<'a> {
     fn place(&mut self, cost: u64, family: Option<usize>, copy: usize) -> Option<usize> {
         let can_start = |host: usize| {
             let Member { host, is_draining, .. } = &self.layout.hosts[host];
-            !is_draining && self.hosts.can_start_nodes(self.now, &host.name)
+            !is_draining && !self.catalog.is_joining(&host.name) && self.hosts.can_start_nodes(self.now, &host.name)
         };
         let node = Placed { host: 0, cost, family, copy, movable: false };
         self.balancer.add(node, can_start, |host| self.is_open[host])

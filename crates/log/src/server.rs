@@ -63,7 +63,7 @@ pub struct Settings {
     pub retention: Duration,
     /// The least time between two cuts. If not given, it follows the size of the network and the CPU that is to spare.
     pub pace: Option<Duration>,
-    /// For how long a host may be silent before its programs and evaluators move.
+    /// For how long a host may be silent before its programs and evaluators move, and for how long a start waits for every host.
     pub move_after: Duration,
     /// Whether it may found a cluster of blank servers. `up` lets it only while its host has a permit.
     pub may_found: bool,
@@ -152,7 +152,7 @@ impl LogServer {
         let has_cut_log =
             replicas.first().ok_or_else(|| Fatal::config("a log server without logs"))?.log == Publisher::Cuts;
         if has_cut_log && settings.hears_hosts {
-            peers.hosts.insert(HostWitnesses::new(&*io.disk(), &layout)?).follow(&catalog);
+            peers.hosts.insert(HostWitnesses::new(&*io.disk(), &layout, settings.move_after)?).follow(&catalog);
             peers.summons.insert(Summons::default()).follow(&catalog);
         } else if settings.hears_hosts {
             peers.confirmed = ConfirmedWrites::listening(&layout);

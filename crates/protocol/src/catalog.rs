@@ -100,6 +100,9 @@ pub struct HostReport {
     pub ends_holds: bool,
     /// Whether it has failed to save its catalog, or a program or an evaluator keeps ending for its files.
     pub is_disk_failing: bool,
+    /// Whether it has been started with `--no-logs`.
+    #[serde(default)]
+    pub takes_no_logs: bool,
     /// The nodes that need another port.
     pub taken_ports: Vec<TakenPort>,
     /// What is free on the disk of its data folder, if that is known.

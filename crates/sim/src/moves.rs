@@ -57,12 +57,12 @@ pub(crate) fn tell(hosts: usize, story: impl AsyncFn(&Cluster, &mut Rng)) {
     }
 }
 
-fn machines_of(cluster: &Cluster, host: &str) -> Vec<NodeId> {
+pub(crate) fn machines_of(cluster: &Cluster, host: &str) -> Vec<NodeId> {
     cluster.machines_on(index_of(host))
 }
 
 /// The hosts of the nodes of some kind.
-fn hosts_of(cluster: &Cluster, is_wanted: impl Fn(&NodeKind) -> bool) -> BTreeSet<String> {
+pub(crate) fn hosts_of(cluster: &Cluster, is_wanted: impl Fn(&NodeKind) -> bool) -> BTreeSet<String> {
     cluster.catalog().layout.nodes.values().filter(|node| is_wanted(&node.kind)).map(|it| it.host.clone()).collect()
 }
 
@@ -260,7 +260,7 @@ fn the_registry_goes_on_if_power_fails_when_only_the_host_that_a_replica_leaves_
 }
 
 #[test]
-fn workers_evaluators_and_examiners_leave_a_dead_host_and_gateways_do_not() {
+fn workers_evaluators_and_examiners_leave_a_dead_host_and_no_server_leaves_another() {
     for role in [|kind: &NodeKind| kind.partition().of > 1, |kind: &NodeKind| *kind == NodeKind::Examiner] {
         tell(5, async |cluster, _| {
             let dead = hosts_of(cluster, role).pop_last().unwrap();
@@ -268,7 +268,7 @@ fn workers_evaluators_and_examiners_leave_a_dead_host_and_gateways_do_not() {
             machines.iter().for_each(|&machine| cluster.world().cut_power(machine));
             cluster.sleep(LONG).await;
             assert!(!hosts_of(cluster, NodeKind::moves_by_itself).contains(&dead));
-            let may_move = |it: &Node| it.kind.moves_by_itself() || is_log(&it.kind) && it.host == dead;
+            let may_move = |it: &Node| it.kind.moves_by_itself() || it.host == dead;
             let has_moved = |id| cluster.catalog().layout.node(id).incarnation > Incarnation(0);
             assert!(cluster.layout.iter().all(|(id, node)| may_move(node) || !has_moved(id)));
             machines.iter().for_each(|&machine| cluster.start(machine));
@@ -510,13 +510,29 @@ fn a_leader_takes_no_step_from_an_undone_catalog() {
 }
 
 #[test]
-fn a_log_server_stays_on_a_dead_host_rather_than_share_a_zone() {
+fn a_log_server_whose_zone_is_dead_moves_into_a_mates_and_is_parted_again() {
     tell(4, async |cluster, _| {
+        let zones = || BTreeSet::from_iter(cluster.replicas(Publisher::Registry).map(|it| cluster.node(it).zone)).len();
         let replicas = cluster.replicas(Publisher::Registry);
         let alone = replicas.into_iter().find(|&it| cluster.node(it).host == host(1).name).unwrap();
         let machines = kill_host_of(cluster, alone);
         cluster.sleep(LONG).await;
+        assert_eq!((hosts_of(cluster, is_log), zones()), ([0, 2, 3].map(|index| host(index).name).into(), 2));
+        machines.iter().for_each(|&machine| cluster.start(machine));
+        cluster.wait(Duration::MAX, || (zones() == 3).then_some(())).await;
+    });
+}
+
+#[test]
+fn a_log_server_stays_on_a_dead_host_rather_than_share_a_host_and_so_does_its_gateway() {
+    tell(3, async |cluster, _| {
+        let servers = || hosts_of(cluster, |kind| !kind.moves_by_itself());
+        let (replicas, before) =
+            (cluster.replicas(Publisher::Registry), (servers(), cluster.catalog().gateways_changed_in));
+        let machines = kill_host_of(cluster, replicas[1]);
+        cluster.sleep(LONG).await;
         assert_eq!(cluster.replicas(Publisher::Registry), replicas);
+        assert_eq!((servers(), cluster.catalog().gateways_changed_in), before);
         machines.iter().for_each(|&machine| cluster.start(machine));
     });
 }
@@ -558,13 +574,17 @@ fn first_copies_leave_a_host_that_stays_slow() {
 }
 
 #[test]
-fn nothing_moves_while_a_whole_zone_is_cut_off() {
+fn only_its_log_servers_and_gateways_leave_a_zone_that_is_cut_off() {
     tell(9, async |cluster, _| {
-        let before = cluster.catalog().version;
+        let before = cluster.catalog().layout.clone();
         let zone = Vec::from_iter([2, 5, 8].into_iter().flat_map(|index| machines_of(cluster, &host(index).name)));
         cluster.world().isolate(&zone);
         cluster.sleep(LONG).await;
-        assert_eq!(cluster.catalog().version, before);
+        for (id, node) in before.iter() {
+            let is_to_move = !node.kind.moves_by_itself() && node.zone == host(2).zone;
+            let moves = cluster.catalog().layout.node(id).incarnation.0 - node.incarnation.0;
+            assert_eq!(moves, u32::from(is_to_move), "{}", node.name);
+        }
         cluster.world().heal();
         cluster.sleep(LONG).await;
     });

@@ -5,12 +5,12 @@ use std::time::Duration;
 use cutwater_log::LogServer;
 use cutwater_protocol::Waiting;
 use cutwater_runtime::{NodeId, simulated::Snapshot};
-use cutwater_topology::Publisher;
+use cutwater_topology::{NodeKind, Publisher};
 use test_case::test_matrix;
 
 use crate::{
     cluster::Cluster,
-    moves::{await_a_write, kill_host_of, tell},
+    moves::{await_a_write, hosts_of, kill_host_of, machines_of, tell},
     restore::{roll_back, snapshot},
     supervisors::supervisor_of,
 };
@@ -119,5 +119,56 @@ fn a_newcomer_that_has_gone_back_to_its_first_start_does_not_pass_for_the_first(
         assert_is_behind(cluster, stayer, "Nothing has been changed");
         restart_on(cluster, latest);
         dead.iter().for_each(|&machine| cluster.start(machine));
+    });
+}
+
+/// Has every log server lose its power, and start again.
+fn reboot_the_logs(cluster: &Cluster) {
+    let servers = cluster.replicas(Publisher::Registry);
+    servers.iter().for_each(|&server| cluster.world().cut_power(server));
+    servers.iter().for_each(|&server| cluster.start(server));
+}
+
+#[test]
+fn a_dead_host_retires_so_that_no_start_waits_for_it_and_gets_its_gateway_back() {
+    tell(9, async |cluster, _| {
+        cluster.hears_hosts.set(true);
+        let gateways = || hosts_of(cluster, |kind| *kind == NodeKind::Gateway);
+        let dead = gateways().pop_last().unwrap();
+        let is_awaited = || cluster.catalog().witnesses().any(|host| host == dead);
+        let machines = machines_of(cluster, &dead);
+        machines.iter().for_each(|&machine| cluster.world().cut_power(machine));
+        cluster.wait(Duration::MAX, || (!is_awaited()).then_some(())).await;
+        assert!(!hosts_of(cluster, |kind| !kind.moves_by_itself()).contains(&dead));
+        cluster.sleep(LONG).await;
+        reboot_the_logs(cluster);
+        cluster.sleep(LONG).await;
+        await_a_write(cluster).await;
+
+        machines.iter().for_each(|&machine| cluster.start(machine));
+        cluster.wait(Duration::MAX, || gateways().contains(&dead).then_some(())).await;
+        assert!(is_awaited());
+    });
+}
+
+#[test]
+fn a_cold_start_does_without_a_bystander_but_not_without_a_gateways_host() {
+    tell(12, async |cluster, _| {
+        cluster.hears_hosts.set(true);
+        let logs = hosts_of(cluster, |kind| matches!(kind, NodeKind::Log { .. }));
+        let needed = hosts_of(cluster, |kind| *kind == NodeKind::Gateway).difference(&logs).next().unwrap().clone();
+        let bystander = cluster.catalog().bystanders().pop_last().unwrap().to_owned();
+        let [first, second] = [&needed, &bystander].map(|host| machines_of(cluster, host));
+        first.iter().chain(&second).for_each(|&machine| cluster.world().cut_power(machine));
+        reboot_the_logs(cluster);
+        cluster.sleep(LONG).await;
+        let said = cluster.world().role::<LogServer>(cluster.replicas(Publisher::Registry)[0]).waiting().cloned();
+        let names_it = |why: &str| why.contains(&format!("has yet to hear {needed} ("));
+        assert!(matches!(&said, Some(Waiting::ForServers(why)) if names_it(why)), "{said:?}");
+
+        first.iter().for_each(|&machine| cluster.start(machine));
+        cluster.sleep(LONG / 4).await;
+        await_a_write(cluster).await;
+        second.iter().for_each(|&machine| cluster.start(machine));
     });
 }

@@ -1,9 +1,9 @@
 //! How a server of the cut log hears the hosts on behalf of another set's server that starts.
 //!
 //! A source takes writes while it is cut off from the cut log. Only the hosts that have [confirmed](super::confirmed) those then know
-//! of them, and nobody else knows which hosts that are, or can tell such a partition from a restart. So whenever such a server greets this
+//! of them, and nobody else can tell such a partition from a restart. So whenever such a server greets this
 //! one, every undrained host is summoned to testify anew. If its [roll call](super::roll_call) needs the hosts, it waits until two of the
-//! cut log's servers have heard all.
+//! cut log's servers have heard all that have, or have had, a gateway. `tests/witness_model.rs` searches that.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +13,10 @@ use cutwater_topology::Catalog;
 
 #[derive(Default)]
 pub(crate) struct Summons {
-    awaited: BTreeSet<String>,
+    /// The version of the catalog, its witnesses, and those of them that may have confirmed a write.
+    version: u64,
+    witnesses: BTreeSet<String>,
+    gateway_hosts: BTreeSet<String>,
     /// When each supervisor was last asked for its testimony, and whether that has come.
     asked: BTreeMap<Link, (Instant, bool)>,
     /// Each host has told of all the writes that it had confirmed by then.
@@ -24,7 +27,9 @@ pub(crate) struct Summons {
 
 impl Summons {
     pub(crate) fn follow(&mut self, catalog: &Catalog) {
-        self.awaited = catalog.witnesses().map(str::to_owned).collect();
+        self.version = catalog.version;
+        self.witnesses = catalog.witnesses().map(str::to_owned).collect();
+        self.gateway_hosts = catalog.gateway_witnesses().into_iter().map(str::to_owned).collect();
     }
 
     /// Takes a supervisor's message, or with `None` the end of its link. A host testifies unasked after its first.
@@ -49,11 +54,13 @@ impl Summons {
         }
     }
 
-    /// The hosts that are not waived for a server, and have not testified since it has `greeted` this one.
-    pub(super) fn unheard(&self, server: NodeId, greeted: Option<Instant>) -> Vec<String> {
+    /// The hosts that are not waived for a server, and have not testified since it has `greeted` this one. If the `registry` here has a
+    /// later version of the catalog, any host may have a gateway.
+    pub(super) fn unheard(&self, server: NodeId, greeted: Option<Instant>, registry: u64) -> Vec<String> {
         let is_heard = |host: &String| greeted.is_some_and(|greeted| self.testified.get(host) >= Some(&greeted));
         let is_waived = |host: &String| self.waived.get(&server).is_some_and(|hosts| hosts.contains(host));
-        self.awaited.iter().filter(|host| !is_heard(host) && !is_waived(host)).cloned().collect()
+        let awaited = if registry > self.version { &self.witnesses } else { &self.gateway_hosts };
+        awaited.iter().filter(|host| !is_heard(host) && !is_waived(host)).cloned().collect()
     }
 
     /// Does without these hosts for a server's start.

@@ -2,7 +2,8 @@
 //!
 //! Those may have gone back together with every other log server that they know of. But any host may have served later cuts, or have
 //! taken over a log server since. So each undrained host that has run must say which cuts it has seen, and which branches its logs have.
-//! Only the operator may do without one.
+//! Only the operator may do without one that has a log server or has had a gateway. The others are *bystanders*, which only repeat
+//! what those have seen. Of a thousand some always stay down, so after a while half of them will do.
 //! A host that has joined since is in none of their catalogs, so they also listen for as long as one that runs takes to dial them.
 
 use std::{
@@ -24,6 +25,9 @@ pub(super) const LISTENING_TIME: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(crate) struct HostWitnesses {
     awaited: BTreeSet<String>,
+    bystanders: BTreeSet<String>,
+    /// What is left of the time in which it waits for all of those.
+    patience: Duration,
     heard: BTreeMap<String, BTreeSet<SeenCut>>,
     /// Those in each host's log folders.
     histories: BTreeMap<String, Vec<History>>,
@@ -33,15 +37,16 @@ pub(crate) struct HostWitnesses {
 
 impl HostWitnesses {
     /// A waiver that is already there was meant for another start, as in a snapshot.
-    pub(crate) fn new(disk: &dyn Disk, layout: &Layout) -> io::Result<Self> {
+    pub(crate) fn new(disk: &dyn Disk, layout: &Layout, patience: Duration) -> io::Result<Self> {
         Waiver(disk).withdraw()?;
         // No other machine can have joined a cluster on the loopback address.
         let listening = if layout.is_local() { Duration::ZERO } else { LISTENING_TIME };
-        Ok(HostWitnesses { listening, ..HostWitnesses::default() })
+        Ok(HostWitnesses { listening, patience, ..HostWitnesses::default() })
     }
 
     pub(crate) fn follow(&mut self, catalog: &Catalog) {
         self.awaited = catalog.witnesses().map(str::to_owned).collect();
+        self.bystanders = catalog.bystanders().into_iter().map(str::to_owned).collect();
     }
 
     pub(crate) fn hear(&mut self, host: String, seen: Vec<SeenCut>, histories: Vec<History>) {
@@ -52,6 +57,7 @@ impl HostWitnesses {
     /// Lets one tick pass. A server that has stalled has not listened meanwhile.
     pub(super) fn tick(&mut self) {
         self.listening = self.listening.saturating_sub(TICK);
+        self.patience = self.patience.saturating_sub(TICK);
     }
 
     pub(super) fn is_listening(&self) -> bool {
@@ -66,7 +72,10 @@ impl HostWitnesses {
     }
 
     pub(super) fn unheard(&self) -> Vec<String> {
-        self.awaited.iter().filter(|&host| !self.heard.contains_key(host)).cloned().collect()
+        let heard = self.bystanders.iter().filter(|&host| self.heard.contains_key(host)).count();
+        let are_enough = self.patience.is_zero() && 2 * heard >= self.bystanders.len();
+        let is_settled = |host: &String| self.heard.contains_key(host) || are_enough && self.bystanders.contains(host);
+        self.awaited.iter().filter(|host| !is_settled(host)).cloned().collect()
     }
 
     /// The hosts whose logs have gone on with a predecessor of a `server` that has this history.
@@ -133,10 +142,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn it_does_without_bystanders_only_after_its_patience_and_once_half_have_answered() {
+        let mut witnesses = HostWitnesses::new(&SimulatedDisk::new(0), &Layout::default(), TICK).unwrap();
+        witnesses.bystanders = ["a", "b", "c", "d"].map(str::to_owned).into();
+        witnesses.awaited = &witnesses.bystanders | &["gateway".to_owned()].into();
+        let hear = |witnesses: &mut HostWitnesses, host: &str| witnesses.hear(host.to_owned(), Vec::new(), Vec::new());
+        ["a", "b"].into_iter().for_each(|host| hear(&mut witnesses, host));
+        assert_eq!(witnesses.unheard(), ["c", "d", "gateway"]);
+        witnesses.tick();
+        assert_eq!(witnesses.unheard(), ["gateway"]);
+        witnesses.heard.remove("b");
+        assert_eq!(witnesses.unheard(), ["b", "c", "d", "gateway"]);
+    }
+
+    #[test]
     fn a_waiver_counts_only_for_the_process_that_it_was_given_to() {
         let (disk, hosts) = (SimulatedDisk::new(0), ["gone".to_owned()]);
         Waiver(&disk).give(&hosts).unwrap();
-        let mut witnesses = HostWitnesses::new(&disk, &Layout::default()).unwrap();
+        let mut witnesses = HostWitnesses::new(&disk, &Layout::default(), Duration::ZERO).unwrap();
         witnesses.awaited = hosts.clone().into();
         witnesses.waive(&Waiver(&disk).take().unwrap());
         assert!(witnesses.unheard() == hosts && !Waiver(&disk).was_taken().unwrap());

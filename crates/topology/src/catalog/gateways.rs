@@ -27,7 +27,21 @@ impl Catalog {
     pub fn drop_gateway(&self, id: NodeId) -> Catalog {
         let mut next = self.next();
         Arc::make_mut(&mut next.layout).nodes.remove(&id);
+        next.past.former_gateway_hosts.insert(self.layout.node(id).host.clone());
+        next.past.gateway_homes.retain(|&(gateway, _)| gateway != id);
         Catalog { gateways_changed_in: next.version, ..next }
+    }
+
+    /// The host that a gateway has left because that was dead. Its clients may have been given no other address.
+    pub fn home_of(&self, gateway: NodeId) -> Option<&str> {
+        self.past.gateway_homes.iter().find(|&&(id, _)| id == gateway).map(|(_, home)| &**home)
+    }
+
+    /// Records that for a gateway which has just moved, unless it was away from home already.
+    pub fn note_home(&mut self, gateway: NodeId, home: &str) {
+        if self.home_of(gateway).is_none() {
+            self.past.gateway_homes.push((gateway, home.to_owned()));
+        }
     }
 }
 

@@ -75,13 +75,37 @@ impl Catalog {
         Ok((next.layout != self.layout || next.wanted_gateways != self.wanted_gateways).then_some(next))
     }
 
-    /// The hosts that a start of the cut log waits for: those that have run since they joined, and are not drained.
+    /// The hosts that a start of the cut log waits for: those that have run since they joined or retired, and are not drained.
     pub fn witnesses(&self) -> impl Iterator<Item = &str> {
         let undrained = self.layout.hosts.iter().filter(|member| !self.layout.is_drained(member));
         undrained.map(|member| &*member.host.name).filter(|host| !self.is_joining(host))
     }
 
-    /// Whether a host has asked to join, and has yet to be heard running. It may have failed, or have been given up.
+    /// Those of the [witnesses](Catalog::witnesses) that have a gateway or have had one. No other has confirmed a write.
+    pub fn gateway_witnesses(&self) -> BTreeSet<&str> {
+        let present = BTreeSet::from_iter(self.layout.gateways().into_iter().map(|id| &*self.layout.node(id).host));
+        self.witnesses()
+            .filter(|&host| present.contains(host) || self.past.former_gateway_hosts.contains(host))
+            .collect()
+    }
+
+    /// Those that have no log server, and have had no gateway.
+    pub fn bystanders(&self) -> BTreeSet<&str> {
+        let servers = self.layout.nodes.values().filter(|node| matches!(node.kind, NodeKind::Log { .. }));
+        let mut needed = self.gateway_witnesses();
+        needed.extend(servers.map(|node| &*node.host));
+        self.witnesses().filter(|host| !needed.contains(host)).collect()
+    }
+
+    /// Has no start wait for these hosts, which are dead and have neither a log server nor a gateway. One that returns joins again.
+    pub fn retire(&self, hosts: &[&str]) -> Catalog {
+        let mut next = self.next();
+        next.past.joining.extend(hosts.iter().map(|&host| host.to_owned()));
+        next.past.former_gateway_hosts.retain(|host| !hosts.contains(&&**host));
+        next
+    }
+
+    /// Whether a host has asked to join or has retired, and has yet to be heard running. It may have failed, or have been given up.
     pub fn is_joining(&self, host: &str) -> bool {
         self.past.joining.contains(host)
     }
@@ -106,6 +130,10 @@ impl Catalog {
             }
             if kind == NodeKind::Gateway {
                 next.gateways_changed_in = next.version;
+                next.past.former_gateway_hosts.insert(self.layout.node(id).host.clone());
+                next.past
+                    .gateway_homes
+                    .retain(|(gateway, home)| (*gateway, home) != (id, &layout.hosts[host].host.name));
             }
             let moved = Node { incarnation: Incarnation(incarnation.0 + 1), ..layout.new_node(name, kind, host)? };
             layout.nodes.insert(id, moved);

@@ -117,9 +117,15 @@ struct Past {
     /// For each host that is draining, the nodes that have left it since.
     #[serde(default)]
     drained: BTreeMap<String, BTreeSet<NodeId>>,
-    /// The hosts that have asked to join, and have yet to be heard running.
+    /// The hosts that have asked to join, or have retired, and have yet to be heard running.
     #[serde(default)]
     joining: BTreeSet<String>,
+    /// The hosts that a gateway has left, until they retire.
+    #[serde(default)]
+    former_gateway_hosts: BTreeSet<String>,
+    /// The gateways that have left a dead host, each with that host.
+    #[serde(default)]
+    gateway_homes: Vec<(NodeId, String)>,
     /// The relations of the sources that a restore of the registry took out, as version 0.4.0 noted them. Each gets them back as it is added.
     #[serde(default)]
     lost_sources: BTreeMap<String, Vec<Option<Declaration>>>,
@@ -252,6 +258,8 @@ impl Catalog {
             is_restored: false,
             drained: BTreeMap::new(),
             joining: BTreeSet::new(),
+            former_gateway_hosts: BTreeSet::new(),
+            gateway_homes: Vec::new(),
             quotas: None,
             memory: Vec::new(),
             lost_sources: BTreeMap::new(),

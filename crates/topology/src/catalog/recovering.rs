@@ -66,6 +66,8 @@ impl Catalog {
             is_restored: _,
             drained: _,
             joining: _,
+            former_gateway_hosts: _,
+            gateway_homes: _,
             restaged: _,
             unfenced: _,
             memory: _,

@@ -31,6 +31,8 @@ impl Catalog {
         next.past.is_restored = true;
         next.past.drained.clear();
         next.past.joining.clear();
+        next.past.former_gateway_hosts.clear();
+        next.past.gateway_homes.clear();
         next.past.restaged.clear();
         next.past.unfenced.clear();
         next.leaving.clear();
