@@ -238,6 +238,8 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [The tests that changed in version 0.7](changed-tests-of-version-0.7.md)
 - [Comparing the replicas' rows](comparing-replicas.md)
 - [Hosts as witnesses](hosts-as-witnesses.md)
+- [A restart beside a dead mate](resuming-by-a-note.md)
+- [Dead hosts retire](retiring-hosts.md)
 - [The Postgres sink stages an event before it writes](sink-staging.md)
 - [The thresholds of storage](thresholds-of-storage.md)
 - [What the fixes of version 0.7 cost](cost-of-the-fixes-of-0.7.md)

@@ -1,6 +1,7 @@
 """A real cluster on loopback addresses, which a test can break, and a plain HTTP client of it."""
 
 import base64
+import hashlib
 import hmac
 import http.client
 import itertools
@@ -145,6 +146,14 @@ class Cluster:
             up.wait()
 
     def crash(self, *hosts: int) -> None:
+        """Kills these hosts, or all, and their machines' memory is lost."""
+        hosts = hosts or tuple(self.ups)
+        self.kill_up(*hosts)
+        for host in hosts:
+            for folder in self.data(host).glob("nodes/log-*"):
+                forget_note(folder)
+
+    def kill_up(self, *hosts: int) -> None:
         """SIGKILL to the supervisors of these hosts, or of all, and to their nodes. All have ended on return."""
         ups = [self.ups.pop(host) for host in hosts or list(self.ups)]
         pids = [pid for up in ups if up.poll() is None for pid in (up.pid, *processes.children(up.pid))]
@@ -171,6 +180,11 @@ class Cluster:
     def signal(self, name: str, number: int = signal.SIGKILL) -> None:
         os.kill(pid := self.node(name)["pid"], number)
         processes.await_effect(pid, number)
+
+    def reboot(self, name: str) -> None:
+        """Kills a log server, which then starts as after a reboot of its machine."""
+        forget_note(Path(self.node(name)["dir"]))
+        self.signal(name)
 
     def urls(self) -> list[str]:
         return [node["url"] for node in self.nodes("gateway")]
@@ -290,6 +304,12 @@ class Cluster:
         """Runs a command of `cutwater` against it. `how` is for `subprocess.run`."""
         command = [self.binary, *map(str, words)]
         return subprocess.run(command, capture_output=True, text=True, timeout=timeout, env=self.access(), **how)
+
+
+def forget_note(folder: Path) -> None:
+    """Removes the note by which the log server with this folder could resume beside a dead mate."""
+    notes = Path(os.environ.get("RUNTIME_DIRECTORY", "/dev/shm"), f"cutwater-{os.geteuid()}")
+    (notes / hashlib.sha256(os.fsencode(folder.parent.resolve() / folder.name)).hexdigest()).unlink(missing_ok=True)
 
 
 def _listed(file: Path) -> list[Node]:

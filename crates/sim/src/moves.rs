@@ -283,6 +283,12 @@ pub(crate) fn kill_host_of(cluster: &Cluster, replica: NodeId) -> Vec<NodeId> {
     machines
 }
 
+/// Restarts a log server without the note by which it could resume.
+pub(crate) fn reboot(cluster: &Cluster, server: NodeId) {
+    cluster.world().note(server).clear();
+    cluster.world().restart(server);
+}
+
 pub(crate) async fn await_a_write(cluster: &Cluster) {
     let written = cluster.history().acknowledged_writes();
     cluster.wait(Duration::MAX, || (cluster.history().acknowledged_writes() > written).then_some(())).await;
@@ -294,7 +300,7 @@ fn a_log_server_leaves_a_dead_host_so_that_the_restart_of_another_stops_nothing(
         let [dead, restarted, _] = cluster.replicas(Publisher::Registry);
         let machines = kill_host_of(cluster, dead);
         cluster.sleep(LONG).await;
-        cluster.world().restart(restarted);
+        reboot(cluster, restarted);
         cluster.sleep(SECOND).await;
         await_a_write(cluster).await;
         machines.iter().for_each(|&machine| cluster.start(machine));
@@ -307,7 +313,7 @@ fn so_does_one_that_stays_dead_on_a_host_that_lives() {
         let [dead, restarted, _] = cluster.replicas(Publisher::Registry);
         cluster.world().cut_power(dead);
         cluster.sleep(LONG).await;
-        cluster.world().restart(restarted);
+        reboot(cluster, restarted);
         cluster.sleep(SECOND).await;
         await_a_write(cluster).await;
     });
@@ -351,7 +357,7 @@ fn a_source_that_is_staged_while_a_log_host_is_dead_does_not_keep_its_log_server
             cluster.sleep(2 * LONG).await;
             let outcome = cluster.catalog().outcome(id).expect("the revision is decided");
             assert_eq!(matches!(outcome, Outcome::InForce { .. }), timeout > SECOND);
-            cluster.world().restart(restarted);
+            reboot(cluster, restarted);
             write(cluster, Sign::Insert).await;
         };
         cluster.block_on(alongside(story, supervise(cluster, Rng::with_seed(0))));
@@ -547,8 +553,7 @@ fn a_log_host_that_has_joined_is_replaced_under_its_name_while_the_logs_wait_for
         let mut replicas = cluster.replicas(Publisher::Registry);
         replicas.sort_by_key(|&replica| cluster.node(replica).host);
         kill_host_of(cluster, replicas[2]);
-        cluster.world().note(replicas[0]).clear();
-        cluster.world().restart(replicas[0]);
+        reboot(cluster, replicas[0]);
         cluster.sleep(LONG).await;
         assert_eq!(cluster.node(replicas[2]).host, host(3).name);
         replace_host(cluster, 3).await;

@@ -286,6 +286,7 @@ impl Nemesis<'_> {
         self.announce(Fault::Outage, &[down, restarted]);
         cluster.world().kill(down);
         cluster.world().kill(restarted);
+        cluster.world().note(restarted).clear();
         cluster.start(restarted);
         let (began, deaths) = (cluster.now(), cluster.world().deaths(down));
         let none_moves = || cluster.all_know(cluster.logs_at(down)[0], &replicas);

@@ -57,7 +57,7 @@ pub(crate) fn check(retention: Duration, history: &History) {
     }
     record.cursors_last(oracle, retention);
     record.notifications_are_prompt();
-    record.a_restarted_replica_waits_for_both_others();
+    record.a_rebooted_replica_waits_for_both_others();
     record.only_runaways_fail();
 }
 
@@ -235,7 +235,7 @@ impl Record<'_> {
     }
 
     /// Promise 5. That a replica's damaged disk loses nothing is a case of promise 1.
-    fn a_restarted_replica_waits_for_both_others(&self) {
+    fn a_rebooted_replica_waits_for_both_others(&self) {
         for outage in &self.history.outages {
             let within = |write: &&Write| {
                 let acknowledged = write.acknowledged.iter().any(|(_, at)| outage.time.contains(at));

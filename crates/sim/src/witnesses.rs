@@ -10,7 +10,7 @@ use test_case::test_matrix;
 
 use crate::{
     cluster::Cluster,
-    moves::{await_a_write, hosts_of, kill_host_of, machines_of, tell},
+    moves::{await_a_write, hosts_of, kill_host_of, machines_of, reboot, tell},
     restore::{roll_back, snapshot},
     supervisors::supervisor_of,
 };
@@ -85,7 +85,7 @@ fn one_restart_during_a_move_does_not_wait_for_the_dead_host(restarted: usize, m
     tell(6, async |cluster, _| {
         let (dead, replicas) = move_off_a_dead_host(cluster).await;
         cluster.sleep(Duration::from_millis(millis)).await;
-        cluster.world().restart(replicas[restarted]);
+        reboot(cluster, replicas[restarted]);
         cluster.sleep(LONG).await;
         await_a_write(cluster).await;
         dead.iter().for_each(|&machine| cluster.start(machine));
@@ -127,6 +127,24 @@ fn reboot_the_logs(cluster: &Cluster) {
     let servers = cluster.replicas(Publisher::Registry);
     servers.iter().for_each(|&server| cluster.world().cut_power(server));
     servers.iter().for_each(|&server| cluster.start(server));
+}
+
+/// There is no host for the dead one's log server to move to.
+#[test]
+fn two_log_servers_restart_in_turn_beside_a_dead_host() {
+    tell(3, async |cluster, _| {
+        cluster.hears_hosts.set(true);
+        let [dead, one, other] = cluster.replicas(Publisher::Registry);
+        let machines = kill_host_of(cluster, dead);
+        for server in [one, other, one] {
+            cluster.sleep(LONG / 4).await;
+            await_a_write(cluster).await;
+            cluster.world().restart(server);
+        }
+        cluster.sleep(LONG / 4).await;
+        await_a_write(cluster).await;
+        machines.iter().for_each(|&machine| cluster.start(machine));
+    });
 }
 
 #[test]

@@ -65,7 +65,7 @@ def test_writes_and_revisions_go_on_when_one_disk_hangs_and_another_server_resta
         time.sleep(5)  # The leaders settle.
         make(cluster, "log-0", "data-hung")
         cluster.write("s")
-        cluster.signal("log-1")
+        cluster.reboot("log-1")
         time.sleep(2)
         assert wait_for(lambda: takes_a_write(cluster), 30, pause=1)
         cluster.define({"s.dl": files["s.dl"] + ".decl more(key: number)"})
@@ -81,7 +81,7 @@ def test_a_stuck_log_server_moves_though_its_hosts_other_nodes_report():
         cluster.signal("log-0", signal.SIGSTOP)
         time.sleep(30)
         cluster.write("s")
-        cluster.signal("log-1")
+        cluster.reboot("log-1")
         time.sleep(2)
         assert wait_for(lambda: takes_a_write(cluster), 20, pause=1)
 

@@ -74,5 +74,5 @@ def test_status_says_why_one_set_of_log_servers_waits_while_cuts_go_on():
         cluster.write("s", insert={"item": [[1]]})
         paused, restarted, _ = (node["name"] for node in cluster.nodes("log") if node["sources"])
         cluster.signal(paused, signal.SIGSTOP)
-        cluster.signal(restarted)
+        cluster.reboot(restarted)
         eventually(lambda: f"{restarted} on 127.0.0.1 waits to hear from {paused}" in cluster.cli("status").stdout)

@@ -61,7 +61,7 @@ def cut_links(pid):
 
 def restart(cluster, role, host):
     node = cluster.nodes(role, host)[0]
-    cluster.signal(node["name"])
+    cluster.reboot(node["name"])
     eventually(lambda: cluster.node(node["name"]).get("pid") not in (None, node["pid"]))
 
 

@@ -69,13 +69,15 @@ fn a_reboot_a_copy_and_a_restart_of_both_wait_for_the_third() {
 fn a_reverted_volume_waits_for_the_only_other_copy_of_a_write_however_often_it_starts() {
     for [reverted, away, silent] in rotations() {
         let mut cluster = Cluster::small();
-        cluster.world.isolate(&[away]);
-        cluster.world.run_for(60 * SECOND);
+        // A note keeps its voucher until that has been silent for a while.
+        cluster.world.restart(silent);
+        cluster.settle();
         let old = cluster.snapshot(&[reverted]);
+        cluster.world.isolate(&[away]);
         cluster.write(SOURCE);
-        // With no mate heard, the note falls back to a fixed one, which in some rotations is the one that was away.
+        cluster.world.kill(reverted);
         cluster.world.pause(silent);
-        cluster.world.run_for(5 * SECOND);
+        cluster.world.run_for(60 * SECOND);
         cluster.roll_back(&old);
         cluster.world.heal();
         // Each start begins a later file of the write-ahead log.

@@ -210,6 +210,7 @@ fn an_empty_disk_in_place_of_a_lost_one_ends_an_outage_and_loses_no_write() {
     let mut trial = Trial::start(5);
     trial.under_load(|trial, load| {
         let lost = trial.inject(load, Fault::Pause, trial.named(&["log-2"]));
+        trial.forget_note("log-1");
         trial.inject_and_heal(load, Fault::Kill, trial.named(&["log-1"]));
         trial.heal(lost);
         trial.inject_and_heal(load, Fault::EmptyDisk, trial.named(&["log-2"]));

@@ -147,6 +147,7 @@ impl Trial {
         // A and B may be recovering from earlier faults, so they cannot be relied on to take any.
         self.sleep_randomly(RETENTION..2 * RETENTION);
         let b = self.inject(load, Fault::Pause, b);
+        (fault == Fault::Kill).then(|| self.forget_note(&a[0]));
         let a = self.inject_on(load, fault, a, old);
         let began = SystemTime::now();
         self.heal(a);
@@ -154,6 +155,16 @@ impl Trial {
         thread::sleep(OUTAGE);
         load.history().outages.push(began..SystemTime::now());
         self.heal(b);
+    }
+
+    /// Makes a log server's next start like that after a reboot: it finds no note by which it could resume.
+    pub fn forget_note(&self, server: &str) {
+        let notes = format!("/dev/shm/cutwater-{}", rustix::process::geteuid().as_raw());
+        wait_for("its note", || {
+            let files = fs::read_dir(format!("/proc/{}/fd", self.cluster.node(server).pid?)).ok()?.flatten();
+            let note = files.filter_map(|file| fs::read_link(file.path()).ok()).find(|it| it.starts_with(&notes))?;
+            fs::remove_file(note).ok()
+        });
     }
 
     pub fn restart_all(&mut self, load: &Load) {

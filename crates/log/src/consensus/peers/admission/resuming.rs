@@ -35,7 +35,8 @@ impl Peers {
             let is_running = |mate: &Peer| {
                 mate.holds_its_seat(io.now()) && mate.greeted().is_some_and(|it| it.standing.stage == Stage::CaughtUp)
             };
-            let fitness = |mate: &NodeId| (!leaving.contains(mate), is_running(&self.peers[mate]));
+            let fitness =
+                |mate: &NodeId| (!leaving.contains(mate), is_running(&self.peers[mate]), self.voucher == Some(*mate));
             self.voucher = mates.into_iter().max_by_key(fitness);
         }
         self.renew_note(io)
