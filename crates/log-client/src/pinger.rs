@@ -3,6 +3,7 @@
 //! Each gateway pings the cut log's three replicas ten times a second, and says whether it is healthy. Each answer
 //! lists the gateways that have lately said so. A ping is timed from when it was due, so a gateway that stalls finds
 //! that out just as one does whose packets are late. If all three answers are late, the fault is the gateway's.
+//! If two stay away, it is on the smaller side of a partition, or the cut log is down.
 
 use std::time::Duration;
 
@@ -12,11 +13,15 @@ use cutwater_topology::{Layout, Publisher};
 
 /// The time between two pings.
 const INTERVAL: Duration = Duration::from_millis(100);
+/// A replica is out of reach once it has not answered for this long, not counting the gateway's own stalls.
+const OUT_OF_REACH: Duration = Duration::from_millis(500);
 
 /// Pings the cut log's replicas for one gateway.
 pub struct Pinger {
     slack: Duration,
     replicas: Vec<(ReconnectingLink, Pings)>,
+    /// For each, the ticks since its last answer.
+    silent_ticks: [u32; 3],
     due: Instant,
     /// The latest answer, and when it came.
     latest: Option<(Pong, Instant)>,
@@ -27,17 +32,17 @@ impl Pinger {
     pub fn new(layout: &Layout) -> Self {
         let replica = |node| (ReconnectingLink::new(node, Service::Ping), Pings::new(layout.slack));
         let replicas = layout.copies(Publisher::Cuts).into_iter().map(replica).collect();
-        Pinger { slack: layout.slack, replicas, due: Instant::START, latest: None }
+        Pinger { slack: layout.slack, replicas, silent_ticks: [0; 3], due: Instant::START, latest: None }
     }
 
     /// Takes an event on a link of `Service::Ping`.
     pub fn handle(&mut self, now: Instant, link: Link, event: Event) -> Result<(), Fatal> {
-        let Some((dialer, pings)) = self.replicas.iter_mut().find(|(dialer, _)| dialer.link() == Some(link)) else {
-            return Ok(());
-        };
+        let Some(at) = self.replicas.iter().position(|(dialer, _)| dialer.link() == Some(link)) else { return Ok(()) };
+        let (dialer, pings) = &mut self.replicas[at];
         match event {
             Event::Received(message) => {
                 pings.hear_answer(now);
+                self.silent_ticks[at] = 0;
                 self.latest = Some((decode(&message)?, now));
             }
             Event::Closed => {
@@ -62,6 +67,7 @@ impl Pinger {
                 io.send(link, &Ping { is_well, is_calm });
             }
         }
+        self.silent_ticks = self.silent_ticks.map(|ticks| ticks.saturating_add(1));
         self.due = if io.now() < self.due + INTERVAL { self.due } else { io.now() } + INTERVAL;
     }
 
@@ -69,6 +75,11 @@ impl Pinger {
     pub fn is_slow(&self) -> bool {
         let mut up = self.replicas.iter().filter(|(_, pings)| pings.has_had_answer()).peekable();
         up.peek().is_some() && up.all(|(_, pings)| pings.is_slow() && pings.is_late())
+    }
+
+    /// Whether most of the replicas are out of reach.
+    pub fn is_cut_off(&self) -> bool {
+        self.silent_ticks.iter().filter(|&&ticks| INTERVAL * ticks > OUT_OF_REACH + self.slack).count() > 1
     }
 
     /// The latest answer, or an empty one if that is old.

@@ -273,6 +273,9 @@ impl Gateway {
                 let why = "this gateway cannot reach some log or query evaluator, and another can; try that";
                 return Err(Refusal::new(ErrorCode::Unavailable, why));
             }
+            Request::Ready if ready && self.shedder.pinger.is_cut_off() => {
+                return Err(Refusal::new(ErrorCode::Unavailable, "this gateway reaches no quorum of the cut log"));
+            }
             Request::Ready if ready => shared.replies.push((request_id, Reply::Done)),
             Request::Ready => {
                 return Err(Refusal::new(ErrorCode::Unavailable, "some logs or query evaluators are still starting"));
