@@ -18,7 +18,12 @@ use crate::ProgramNode;
 impl ProgramNode {
     /// Nobody waits for a staged version, nor for a standby that no first copy reads.
     pub(crate) fn set_priority(&mut self, io: &mut dyn Io) {
-        self.deferral.set_unread_standby(io, self.setup.kind.is_standby() && self.outlet.has_only_standby_readers());
+        let is_standby = self.setup.kind.is_standby();
+        let is_unread = is_standby && self.outlet.has_only_standby_readers();
+        self.deferral.set_unread_standby(io, is_unread);
+        if is_standby {
+            self.inlet.set_read(io.now(), !is_unread);
+        }
         if self.span.is_staged {
             io.set_background(true);
         }

@@ -325,6 +325,9 @@ impl QueryEvaluator {
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         self.deferral.set_unread_standby(io, self.is_standby && self.watches.len() == 0);
+        if self.is_standby {
+            self.inputs.set_read(io.now(), self.watches.len() > 0);
+        }
         if self.tenants.is_between_rounds() {
             while let Some(events) = self.inputs.ingest(io, self.tenants.applied())? {
                 events.into_iter().for_each(|event| self.tenants.apply(event));

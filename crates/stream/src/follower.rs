@@ -18,6 +18,9 @@
 //! to its preferred copy when that keeps up and answers in time, but waits twice as long whenever it has had to leave
 //! again.
 //!
+//! A standby takes its cuts in batches. Once it has been read in a first copy's place for a while, it subscribes again as a first copy
+//! does. The standbys that it reads then do the same.
+//!
 //! The link to a copy that is left stays open. A host that is short of CPU makes thousands of readers change copy, and a handshake for
 //! each would make it shorter still.
 //!
@@ -53,6 +56,8 @@ const RESPONSE_EXPECTED: Duration = Duration::from_millis(800);
 const LONGEST_SILENCE: Duration = Duration::from_secs(1);
 /// The latest interval is one part in so many of that mean, as in TCP's smoothed round trip (RFC 6298).
 const INTERVAL_PARTS: u32 = 8;
+/// A standby stops batching once it has been read for this long. Readers that only avoid a stall have gone back by then.
+const READ_FOR_LONG: Duration = Duration::from_secs(1);
 /// The other copies are probed this often even without silence, which finds a copy that sends but lags.
 const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 /// But only this often while fewer than so many cuts come in between. Probes would be most of an idle cluster's packets.
@@ -89,6 +94,9 @@ pub(crate) struct Follower {
     /// The copy from which a cut came last.
     sender: Option<usize>,
     selections: Vec<Selection>,
+    /// Whether its reader is a standby copy, since when that has been read as a first one, and whether it subscribes as a standby.
+    is_of_standby: bool,
+    read_since: Option<Instant>,
     standby: bool,
     /// The gaps among the cuts that have come.
     pub(crate) gaps: StreamGaps,
@@ -181,6 +189,8 @@ impl Follower {
             names: input.names,
             sender: None,
             selections: input.selections,
+            is_of_standby: input.standby,
+            read_since: None,
             standby: input.standby,
             gaps: StreamGaps::default(),
             scope: GapScope::All,
@@ -219,6 +229,11 @@ impl Follower {
     /// The same, for a reader that does not know its epoch yet.
     pub(crate) fn surveying(input: Input) -> Self {
         Follower { survey: if input.copies.len() > 1 { Survey::Due } else { Survey::Over }, ..Follower::new(input) }
+    }
+
+    /// Says whether a first copy or a watch reads its reader.
+    pub(crate) fn set_read(&mut self, now: Instant, is_read: bool) {
+        self.read_since = is_read.then(|| self.read_since.unwrap_or(now));
     }
 
     /// Whether another copy has offered a later epoch than this.
@@ -399,9 +414,19 @@ impl Follower {
                 self.is_late |= now > candidate.due && !still_sending;
             }
         }
+        let standby = self.is_of_standby && self.read_since.is_none_or(|since| now - since < READ_FOR_LONG);
+        if standby != self.standby
+            && self.subscribed
+            && frontier.is_some()
+            && self.mid_cut.is_none()
+            && self.rejoin.is_none()
+        {
+            self.leave(io);
+        }
         if self.subscribed || now < self.retry_at {
             return false;
         }
+        self.standby = standby;
         // Batches are made once, at the logs or at a first copy, and pass down the standby copies of programs as they are.
         let in_batches = self.standby && (self.current != 0 || !matches!(self.publisher, Publisher::Program(_)));
         let link = self.link(io, self.current);

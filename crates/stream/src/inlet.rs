@@ -435,6 +435,11 @@ impl Inlet {
         deadline
     }
 
+    /// Says whether a first copy or a watch reads the node. If that is a standby, it then soon takes its cuts one by one.
+    pub fn set_read(&mut self, now: Instant, is_read: bool) {
+        self.followers.iter_mut().for_each(|follower| follower.set_read(now, is_read));
+    }
+
     /// Ends its subscriptions.
     pub fn close(&self, io: &mut dyn Io) {
         self.followers.iter().flat_map(Follower::links).for_each(|link| io.close(link));

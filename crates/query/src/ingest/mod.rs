@@ -239,6 +239,12 @@ impl InputStreams {
         Ok(Some(events))
     }
 
+    /// Says whether the evaluator has a watch: see [`Inlet::set_read`].
+    pub(crate) fn set_read(&mut self, now: Instant, is_read: bool) {
+        let streams = self.views.iter_mut().flat_map(ViewStream::streams).chain([&mut self.registry]);
+        streams.for_each(|stream| stream.inlet.set_read(now, is_read));
+    }
+
     /// Keeps the subscriptions going.
     pub(crate) fn poll(&mut self, io: &mut dyn Io) -> Instant {
         self.relays.poll(io, &mut self.views);
