@@ -151,6 +151,19 @@ fn a_gateway_that_cannot_reach_a_leader_or_an_evaluator_is_not_ready_while_anoth
 }
 
 #[test]
+fn a_gateway_on_the_smaller_side_of_a_partition_is_not_ready_within_a_second() {
+    let (mut cluster, _) = start();
+    let (gateway, near) = (cluster.gateway, cluster.layout.copies(Publisher::Cuts)[0]);
+    cluster.world.isolate(&[gateway, near]);
+    cluster.world.run_for(SECOND * 7 / 10);
+    let reply = cluster.call(Request::Ready);
+    assert!(matches!(&reply, Reply::Refused(refusal) if refusal.detail.contains("no quorum")), "{reply:?}");
+    cluster.world.heal();
+    cluster.world.run_for(15 * SECOND);
+    assert_eq!(cluster.call(Request::Ready), Reply::Done);
+}
+
+#[test]
 fn an_evaluator_that_is_down_for_all_gateways_leaves_them_ready() {
     let (mut cluster, _) = start();
     cluster.evaluators().into_iter().for_each(|copy| cluster.world.kill(copy));

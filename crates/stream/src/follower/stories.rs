@@ -9,6 +9,7 @@
 //! compact COPY… cut=N                 the floor rises to this cut, and time passes until they have compacted
 //! kill, pause, resume, isolate COPY…
 //! heal                                ends all isolation
+//! read, unread                        a first copy begins or ends to read the reader
 //! wait ms=N                           besides the 10 ms that pass after every command
 //! ```
 //!
@@ -47,10 +48,11 @@ impl Publishing {
 impl Role for Publishing {
     fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         if let Event::Received(message) = &event
-            && let Request::Subscribe { after, .. } = decode(message)?
+            && let Request::Subscribe { after, in_batches, .. } = decode(message)?
         {
             let start = after.map_or("from its snapshot".into(), |(_, cut)| format!("after cut {cut}"));
-            *self.output.borrow_mut() += &format!("subscribe to {} {start}\n", self.name);
+            let batches = if in_batches { ", in batches" } else { "" };
+            *self.output.borrow_mut() += &format!("subscribe to {} {start}{batches}\n", self.name);
         }
         self.outlet.handle(io, link, event)
     }
@@ -90,7 +92,7 @@ struct Story {
 }
 
 impl Story {
-    fn new() -> Story {
+    fn new(standby: bool) -> Story {
         let (mut world, output) = (World::new(0), Output::default());
         let copies = NAMES.map(|name| {
             let output = output.clone();
@@ -102,7 +104,7 @@ impl Story {
             names: NAMES.map(String::from).into(),
             selections: vec![Selection::all(0, 0)],
             slack: Duration::ZERO,
-            standby: false,
+            standby,
         };
         let shared = output.clone();
         world.add("reader", move |_| Ok(Reading { inlet: Inlet::new(vec![input.clone()]), output: shared.clone() }));
@@ -129,6 +131,10 @@ impl Runner for Story {
         let delta = Delta { cut, changes: vec![(0, Payload::from(rows.finish()))] };
         if command.name == "heal" {
             self.world.heal();
+        }
+        if let "read" | "unread" = command.name.as_str() {
+            let is_read = command.name == "read";
+            self.world.with(NodeId(NAMES.len()), |reader: &mut Reading, io| reader.inlet.set_read(io.now(), is_read));
         }
         while let Some(name) = args.next_pos() {
             let copy = NodeId(NAMES.iter().position(|&known| known == name).ok_or("an unknown copy")?);
@@ -163,7 +169,7 @@ impl Runner for Story {
 }
 
 fn tell(story: &str) {
-    goldenscript::run(&mut Story::new(), format!("src/follower/{story}.story")).unwrap();
+    goldenscript::run(&mut Story::new(story == "standby"), format!("src/follower/{story}.story")).unwrap();
 }
 
 #[test]
@@ -189,4 +195,9 @@ fn a_gap_has_no_rows_and_is_crossed_alike_from_either_copy() {
 #[test]
 fn a_reader_stops_rather_than_go_on_from_a_cut_that_the_other_copy_has_within_a_gap() {
     tell("other_gaps");
+}
+
+#[test]
+fn a_standby_takes_its_cuts_in_batches_except_while_it_is_read_for_long() {
+    tell("standby");
 }
