@@ -1,7 +1,7 @@
 //! An exhaustive search of which hosts a source's servers must hear when they restart (`src/consensus/summons.rs`), while gateways move
 //! and hosts retire.
 //!
-//! There is one gateway, and one write. The source may be cut off from the cut log, and then only the host that confirms the write
+//! There is one gateway, and one write. The source's leader may be cut off from the cut log, and then only the host that confirms the write
 //! knows of it. The source's disks go back once. It must then hear a witness. Any host may be down, or go by an old catalog, for any time.
 
 use std::collections::{HashSet, VecDeque};
@@ -18,6 +18,8 @@ enum Rule {
     InTouch,
     /// And only once the source knows that the gateway has moved.
     Fenced,
+    /// Its two followers do not speak for it in that, though they are always in touch.
+    Leader,
     /// A host that has retired gets no gateway before it has joined again.
     Rejoin,
 }
@@ -64,8 +66,9 @@ impl State {
                 self.places[self.latest] = host;
             }
             Step::Retire(host) if host != self.places[self.latest] => {
-                require(serves || !self.has_had_gateway[host], Rule::InTouch)?;
-                require(self.fence == self.latest || !self.has_had_gateway[host], Rule::Fenced)?;
+                let is_by_followers = without == Some(Rule::Leader) && !self.has_gone_back;
+                require(serves || is_by_followers || !self.has_had_gateway[host], Rule::InTouch)?;
+                require(self.fence == self.latest || is_by_followers || !self.has_had_gateway[host], Rule::Fenced)?;
                 (self.is_retired[host], self.has_had_gateway[host]) = (true, false);
             }
             Step::Rejoin(host) => self.is_retired[host] = false,
@@ -119,7 +122,7 @@ fn a_source_that_has_gone_back_hears_a_witness_of_its_write() {
 
 #[test]
 fn each_rule_is_needed() {
-    for rule in [Rule::Former, Rule::InTouch, Rule::Fenced, Rule::Rejoin] {
+    for rule in [Rule::Former, Rule::InTouch, Rule::Fenced, Rule::Leader, Rule::Rejoin] {
         println!("without {rule:?}: {:?}", search(Some(rule)).expect_err("a way to lose the write"));
     }
 }

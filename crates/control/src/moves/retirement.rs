@@ -4,7 +4,7 @@
 //! while many hosts are unwell. If it returns it joins again, and its gateway comes back.
 //!
 //! A host that has had a gateway may be the only one to know of a write, if that source was cut off. So it retires only while every log
-//! has two servers that report, and know where the gateways are now. `log/tests/witness_model.rs` searches that.
+//! server reports, and knows where the gateways are now: any may lead. `log/tests/witness_model.rs` searches that.
 
 use cutwater_runtime::NodeId;
 use cutwater_topology::{Catalog, NodeKind};
@@ -43,13 +43,9 @@ impl Plan<'_> {
     }
 
     fn are_logs_in_touch(&self) -> bool {
-        let is_in_touch = |&server: &NodeId| {
+        self.layout.iter().filter(|(_, node)| matches!(node.kind, NodeKind::Log { .. })).all(|(server, _)| {
             let seen = self.hosts.seen(self.now, self.layout, server);
             seen.is_some_and(|seen| seen.lag.is_some() && seen.catalog >= self.catalog.gateways_changed_in)
-        };
-        self.layout.nodes.values().all(|node| {
-            let NodeKind::Log { logs } = &node.kind else { return true };
-            logs.first().is_none_or(|&log| self.layout.copies(log).into_iter().filter(is_in_touch).count() >= 2)
         })
     }
 }
