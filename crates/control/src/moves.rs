@@ -339,8 +339,8 @@ impl<'a> Plan<'a> {
 
     /// Where a node may go. Unless it `must_leave`, that is only further from its siblings.
     ///
-    /// A log's replicas share a host or a zone only for want of others, and not as one of those is down for a while. They share a
-    /// zone rather than wait for a host that is dead or takes no logs, but not a host: its disk would be a write's only one.
+    /// A log's replicas share a host or a zone only for want of others, and not as one of those is down for a while. But one that leaves
+    /// unasked shares a zone rather than wait for a dead host. It shares no host for that, whose disk would be a write's only one.
     fn hosts_for(&self, id: NodeId, copies: &[Vec<NodeId>], must_leave: bool) -> Vec<usize> {
         let (layout, separates) = (self.layout, self.separates(id, copies));
         let siblings = || copies.iter().filter(|copy| copy[0] != id).map(|copy| layout.node(copy[0]));
@@ -351,7 +351,7 @@ impl<'a> Plan<'a> {
         let members = || (0..layout.hosts.len()).filter(|&host| !layout.hosts[host].is_draining);
         let takes_logs = |&host: &usize| {
             let name = &layout.hosts[host].host.name;
-            !self.hosts.is_host_dead(self.now, name) && !self.hosts.takes_no_logs(name)
+            !(self.leaves_unasked(id) && self.hosts.is_host_dead(self.now, name) || self.hosts.takes_no_logs(name))
         };
         let least_at_hand = members().filter(takes_logs).map(shares).min().filter(|&(shares_host, _)| !shares_host);
         let least = least_at_hand.or_else(|| members().map(shares).min());

@@ -530,6 +530,19 @@ fn a_log_server_whose_zone_is_dead_moves_into_a_mates_and_is_parted_again() {
 }
 
 #[test]
+fn a_log_server_leaves_a_host_that_takes_no_logs_and_goes_to_no_other_such() {
+    tell(9, async |cluster, _| {
+        let Node { host: first, .. } = cluster.node(cluster.replicas(Publisher::Registry)[0]);
+        let [own, refusing, last] = [0, 3, 6].map(|step| (index_of(&first) + step) % 9);
+        for index in [refusing, own] {
+            cluster.hosts[index].borrow_mut().takes_no_logs = true;
+            cluster.sleep(LONG / 2).await;
+        }
+        assert_eq!(cluster.node(cluster.replicas(Publisher::Registry)[0]).host, host(last).name);
+    });
+}
+
+#[test]
 fn a_log_server_stays_on_a_dead_host_rather_than_share_a_host_and_so_does_its_gateway() {
     tell(3, async |cluster, _| {
         let servers = || hosts_of(cluster, |kind| !kind.moves_by_itself());

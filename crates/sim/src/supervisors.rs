@@ -58,6 +58,7 @@ pub(crate) struct Host {
     pub(crate) is_full: bool,
     /// What its supervisor says is free on its disk.
     pub(crate) free_bytes: Option<u64>,
+    pub(crate) takes_no_logs: bool,
 }
 
 impl Host {
@@ -71,6 +72,7 @@ impl Host {
             is_lost: false,
             is_full: false,
             free_bytes: Some(u64::MAX),
+            takes_no_logs: false,
         }
     }
 
@@ -113,6 +115,7 @@ pub(crate) async fn supervise(cluster: &Cluster, rng: Rng) {
                     build: build.clone(),
                     is_disk_failing,
                     free_bytes,
+                    takes_no_logs: host.borrow().takes_no_logs,
                     ..Default::default()
                 })
             };
