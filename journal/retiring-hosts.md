@@ -10,6 +10,7 @@ Of 1,000 hosts, nearly every restart of all would meet that. The fix of [bug 431
 3. The host then *retires*. That is the state of a host which has asked to join and has yet to be heard, so it joins again by its first heartbeat, with no new mechanism.
 4. A source's servers wait only for the hosts that have or have had a gateway. The catalog now records those. No other host can have confirmed a write, so this gives up nothing.
 5. After `--move-after`, the cut log's servers do without *bystanders*, which have no log server and have had no gateway, if half of those have answered.
+6. They do without retired hosts and bystanders only if all three of their folders are sealed.
 
 Programs stay where they are while a quarter of the hosts are unwell, as before. A lost zone so moves only its log servers and gateways.
 
@@ -30,14 +31,17 @@ Without any one of five rules it loses the write in at most six steps.
 **A wrong guess.** A gateway's host first retired once any two servers of each log were in touch with the cut log. The model had a source as one node, and agreed. But only the leader admits gateways and tells of writes, and it goes on leading
 while it reaches its followers. A reader found that. All log servers must now be in touch.
 
+**Another.** Rule 6 was missing at first, and the test of bug 213 in `test_an_empty_host_beside_old_ones.py` failed. Two folders of a history that was given up had retired the hosts of the one that went on.
+Beside an empty third they would have brought theirs back. A sealed third is of one history or the other, and shows the fork.
+
 ## What is given up
 
-Rules 3 and 5 rest on folders that may have gone back. Let two of the cut log's disks be reverted, and with them every host that has a log server or a gateway by the reverted catalog. If the only host that knows better is down, and is retired
+Rules 3 and 5 rest on folders that may have gone back. Let the cut log's disks be reverted to snapshots that keep their seals, and with them every host that has a log server or a gateway by the reverted catalog. If the only host that knows better is down, and is retired
 in that catalog or a bystander, the cluster now goes on where 0.7.0 waited. It [reports the loss](bug-356-a-witness-that-no-folder-names.md) when that host returns. No rule can tell that from a blackout after which the host stays off.
 
 ## What still needs a person
 
-- A blackout after which a host with a log server or a gateway stays off, or over half of the bystanders.
+- A blackout after which a host with a log server or a gateway stays off, or over half of the bystanders. If a disk of the cut log is replaced then, retired hosts must be drained beforehand, or waived.
 - A reboot beside a dead log host, before its server has moved. On three hosts it never moves.
 - [Bug 150](bug-150-a-drain-beside-a-hung-disk.md). A newcomer has no predecessor on its machine, so a [note](resuming-by-a-note.md) does not help it.
 

@@ -1,4 +1,4 @@
-//! Retires dead hosts, so that no start of the log servers waits for them.
+//! Retires dead hosts, so that no start of the log servers on sealed folders waits for them.
 //!
 //! A dead host's log servers leave it, and then its gateways. It retires once it has neither. Its other nodes may stay, as they do
 //! while many hosts are unwell. If it returns it joins again, and its gateway comes back.
@@ -38,7 +38,7 @@ impl Plan<'_> {
             let bystanders = self.catalog.bystanders();
             due.retain(|host| bystanders.contains(host));
         }
-        due.iter().for_each(|host| tracing::warn!(host, "a dead host retires, and no start waits for it any more"));
+        due.iter().for_each(|host| tracing::warn!(host, "a dead host retires"));
         (!due.is_empty()).then(|| self.catalog.retire(&due))
     }
 

@@ -220,7 +220,7 @@ impl RollCall<'_> {
                 return Err(Obstacle::Loss(Loss::BehindHost { servers, host, lacks: Lack::Branch }));
             }
         }
-        match hosts.unheard() {
+        match hosts.unheard(cut_servers.iter().all(|&server| self.is_sealed(Publisher::Cuts, server))) {
             unheard if !unheard.is_empty() => Err(Obstacle::UnheardHosts(unheard)),
             _ if hosts.is_listening() => Err(Obstacle::Listening),
             _ => Ok(()),

@@ -3,7 +3,8 @@
 //! Those may have gone back together with every other log server that they know of. But any host may have served later cuts, or have
 //! taken over a log server since. So each undrained host that has run must say which cuts it has seen, and which branches its logs have.
 //! Only the operator may do without one that has a log server or has had a gateway. The others are *bystanders*, which only repeat
-//! what those have seen. Of a thousand some always stay down, so after a while half of them will do.
+//! what those have seen. Of a thousand some always stay down, so after a while half of them will do. Hosts that have retired are not
+//! awaited at all. Both hold only if all three folders are sealed: two may be left from a history that the lost third had given up.
 //! A host that has joined since is in none of their catalogs, so they also listen for as long as one that runs takes to dial them.
 
 use std::{
@@ -25,8 +26,10 @@ pub(super) const LISTENING_TIME: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(crate) struct HostWitnesses {
     awaited: BTreeSet<String>,
+    /// Those of them that it may do without.
+    retired: BTreeSet<String>,
     bystanders: BTreeSet<String>,
-    /// What is left of the time in which it waits for all of those.
+    /// What is left of the time in which it waits for all bystanders.
     patience: Duration,
     heard: BTreeMap<String, BTreeSet<SeenCut>>,
     /// Those in each host's log folders.
@@ -45,7 +48,8 @@ impl HostWitnesses {
     }
 
     pub(crate) fn follow(&mut self, catalog: &Catalog) {
-        self.awaited = catalog.witnesses().map(str::to_owned).collect();
+        self.awaited = catalog.witnesses().chain(catalog.retired()).map(str::to_owned).collect();
+        self.retired = catalog.retired().map(str::to_owned).collect();
         self.bystanders = catalog.bystanders().into_iter().map(str::to_owned).collect();
     }
 
@@ -71,10 +75,11 @@ impl HostWitnesses {
         }
     }
 
-    pub(super) fn unheard(&self) -> Vec<String> {
+    pub(super) fn unheard(&self, are_all_sealed: bool) -> Vec<String> {
         let heard = self.bystanders.iter().filter(|&host| self.heard.contains_key(host)).count();
         let are_enough = self.patience.is_zero() && 2 * heard >= self.bystanders.len();
-        let is_settled = |host: &String| self.heard.contains_key(host) || are_enough && self.bystanders.contains(host);
+        let is_spared = |host: &String| self.retired.contains(host) || are_enough && self.bystanders.contains(host);
+        let is_settled = |host: &String| self.heard.contains_key(host) || are_all_sealed && is_spared(host);
         self.awaited.iter().filter(|host| !is_settled(host)).cloned().collect()
     }
 
@@ -145,14 +150,16 @@ mod tests {
     fn it_does_without_bystanders_only_after_its_patience_and_once_half_have_answered() {
         let mut witnesses = HostWitnesses::new(&SimulatedDisk::new(0), &Layout::default(), TICK).unwrap();
         witnesses.bystanders = ["a", "b", "c", "d"].map(str::to_owned).into();
-        witnesses.awaited = &witnesses.bystanders | &["gateway".to_owned()].into();
+        witnesses.awaited = &witnesses.bystanders | &["gateway", "retired"].map(str::to_owned).into();
+        witnesses.retired = ["retired".to_owned()].into();
         let hear = |witnesses: &mut HostWitnesses, host: &str| witnesses.hear(host.to_owned(), Vec::new(), Vec::new());
         ["a", "b"].into_iter().for_each(|host| hear(&mut witnesses, host));
-        assert_eq!(witnesses.unheard(), ["c", "d", "gateway"]);
+        assert_eq!(witnesses.unheard(true), ["c", "d", "gateway"]);
         witnesses.tick();
-        assert_eq!(witnesses.unheard(), ["gateway"]);
+        assert_eq!(witnesses.unheard(true), ["gateway"]);
+        assert_eq!(witnesses.unheard(false), ["c", "d", "gateway", "retired"]);
         witnesses.heard.remove("b");
-        assert_eq!(witnesses.unheard(), ["b", "c", "d", "gateway"]);
+        assert_eq!(witnesses.unheard(true), ["b", "c", "d", "gateway"]);
     }
 
     #[test]
@@ -162,9 +169,9 @@ mod tests {
         let mut witnesses = HostWitnesses::new(&disk, &Layout::default(), Duration::ZERO).unwrap();
         witnesses.awaited = hosts.clone().into();
         witnesses.waive(&Waiver(&disk).take().unwrap());
-        assert!(witnesses.unheard() == hosts && !Waiver(&disk).was_taken().unwrap());
+        assert!(witnesses.unheard(true) == hosts && !Waiver(&disk).was_taken().unwrap());
         Waiver(&disk).give(&hosts).unwrap();
         witnesses.waive(&Waiver(&disk).take().unwrap());
-        assert!(witnesses.unheard().is_empty() && Waiver(&disk).was_taken().unwrap());
+        assert!(witnesses.unheard(true).is_empty() && Waiver(&disk).was_taken().unwrap());
     }
 }

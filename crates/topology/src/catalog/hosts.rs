@@ -97,10 +97,17 @@ impl Catalog {
         self.witnesses().filter(|host| !needed.contains(host)).collect()
     }
 
-    /// Has no start wait for these hosts, which are dead and have neither a log server nor a gateway. One that returns joins again.
+    /// The hosts that have retired, and are not drained.
+    pub fn retired(&self) -> impl Iterator<Item = &str> {
+        let retired = self.layout.hosts.iter().filter(|member| self.past.retired.contains(&member.host.name));
+        retired.filter(|member| !self.layout.is_drained(member)).map(|member| &*member.host.name)
+    }
+
+    /// Has no start on sealed folders wait for these hosts, which are dead and have neither a log server nor a gateway. One that returns joins again.
     pub fn retire(&self, hosts: &[&str]) -> Catalog {
         let mut next = self.next();
         next.past.joining.extend(hosts.iter().map(|&host| host.to_owned()));
+        next.past.retired.extend(hosts.iter().map(|&host| host.to_owned()));
         next.past.former_gateway_hosts.retain(|host| !hosts.contains(&&**host));
         next
     }
@@ -115,6 +122,7 @@ impl Catalog {
         (!self.past.joining.is_disjoint(hosts)).then(|| {
             let mut next = self.next();
             next.past.joining = &self.past.joining - hosts;
+            next.past.retired = &self.past.retired - hosts;
             next
         })
     }

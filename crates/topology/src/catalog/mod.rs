@@ -120,6 +120,9 @@ struct Past {
     /// The hosts that have asked to join, or have retired, and have yet to be heard running.
     #[serde(default)]
     joining: BTreeSet<String>,
+    /// Those of them that have retired.
+    #[serde(default)]
+    retired: BTreeSet<String>,
     /// The hosts that a gateway has left, until they retire.
     #[serde(default)]
     former_gateway_hosts: BTreeSet<String>,
@@ -258,6 +261,7 @@ impl Catalog {
             is_restored: false,
             drained: BTreeMap::new(),
             joining: BTreeSet::new(),
+            retired: BTreeSet::new(),
             former_gateway_hosts: BTreeSet::new(),
             gateway_homes: Vec::new(),
             quotas: None,

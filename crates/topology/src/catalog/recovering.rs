@@ -66,6 +66,7 @@ impl Catalog {
             is_restored: _,
             drained: _,
             joining: _,
+            retired: _,
             former_gateway_hosts: _,
             gateway_homes: _,
             restaged: _,

@@ -31,6 +31,7 @@ impl Catalog {
         next.past.is_restored = true;
         next.past.drained.clear();
         next.past.joining.clear();
+        next.past.retired.clear();
         next.past.former_gateway_hosts.clear();
         next.past.gateway_homes.clear();
         next.past.restaged.clear();
