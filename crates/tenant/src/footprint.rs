@@ -30,6 +30,10 @@ impl Footprints {
         Footprints(suspended.chain(queries.flat_map(|query| footprints(query, &tenant.context.symbols))).collect())
     }
 
+    pub fn has(&self, query: QueryId) -> bool {
+        self.0.contains_key(&query)
+    }
+
     /// By how much each query has grown since it had these.
     pub fn growths(&self, tenant: &Tenant) -> Footprints {
         let mut present = Footprints::of(tenant);

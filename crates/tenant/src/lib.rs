@@ -140,6 +140,8 @@ pub struct Tenant {
     retired: Vec<PathRefs>,
     /// The queries that are expected back, each with what all had when it left.
     suspended: BTreeMap<QueryId, Arc<Footprints>>,
+    /// Those among them for which that lacks a query whose past is [unseen](Basis::Unseen).
+    blind: BTreeSet<QueryId>,
     /// If the next verdict is on such a query, or on a commit that merges many, that.
     before: Option<Arc<Footprints>>,
     /// The queries that have failed while the next commit was staged.
@@ -206,7 +208,7 @@ impl Tenant {
     /// what is staged here.
     pub fn copy_views(&self, views: impl IntoIterator<Item = usize>) -> Tenant {
         let mut copy = Tenant::with_parallelism(self.budget, self.parallelism);
-        (copy.highest, copy.suspended) = (self.highest, self.suspended.clone());
+        (copy.highest, copy.suspended, copy.blind) = (self.highest, self.suspended.clone(), self.blind.clone());
         for (view, table) in views.into_iter().filter_map(|view| Some((view, self.views.own_table(view)?))) {
             let mut rows = ChangesBuilder::default();
             for id in table.ids() {
@@ -291,6 +293,7 @@ impl Tenant {
         self.has_lost_queries |= self.moving.remove(&query).is_some();
         self.last_answers.remove(&query);
         self.suspended.remove(&query);
+        self.blind.remove(&query);
         if self.slot_of.contains_key(&query) {
             self.removed.push(query);
         }

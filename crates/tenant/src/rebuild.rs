@@ -68,8 +68,20 @@ impl Tenant {
     /// As [`Tenant::add`], for a query that has run before.
     pub fn restore(&mut self, query: QueryId, rules: impl Into<Rules>, views: &[usize], basis: Basis) {
         let before = self.suspended.remove(&query);
+        let basis = if self.blind.contains(&query) { basis.max(Basis::Unseen) } else { basis };
+        if basis == Basis::Unseen && before.is_none() {
+            self.note_unseen(query);
+        }
         self.add(query, rules, views);
         self.added.entry(query).and_modify(|added| (added.rebuild, added.before) = (Some(Rebuild::new(basis)), before));
+    }
+
+    /// A query comes back of which it has no footprint. So it cannot tell who has grown for others that have waited beside that one.
+    fn note_unseen(&mut self, query: QueryId) {
+        self.blind.extend(self.suspended.iter().filter(|(_, then)| !then.has(query)).map(|(&id, _)| id));
+        for added in self.added.values_mut().filter(|it| it.before.as_ref().is_some_and(|then| !then.has(query))) {
+            added.rebuild.iter_mut().for_each(|rebuild| rebuild.basis = rebuild.basis.max(Basis::Unseen));
+        }
     }
 
     /// Makes the next commit evaluate every query as after a restart. That is for a commit which merges many: it then
@@ -101,6 +113,7 @@ impl Tenant {
     /// Takes over what another engine has noted of the queries that it has suspended.
     pub fn adopt_suspended(&mut self, other: &mut Tenant) {
         self.suspended.extend(std::mem::take(&mut other.suspended));
+        self.blind.append(&mut other.blind);
     }
 
     /// Whether a query has run here until it was suspended.

@@ -147,6 +147,26 @@ fn what_a_query_had_before_an_earlier_gap_is_not_its_growth() {
     assert_eq!(write(&mut tenant, STEP, rows(0, 50..55).chain(rows(1, 10..50)))[1], "1: Rows(100)");
 }
 
+/// It has started while one query was waiting already, and that comes back before the other, with it, or after it.
+#[test]
+fn a_copy_that_has_not_seen_one_of_two_waiting_queries_ends_neither() {
+    let rules = ["answer(b) :- step(0, b).", "answer(b) :- step(1, b), b >= 0."];
+    let rows = |key, all: std::ops::Range<u64>| all.map(move |b| format!("+{key},{b}"));
+    for (order, is_one_cut) in [([0, 1], true), ([1, 0], true), ([0, 1], false)] {
+        let mut tenant = Tenant::new(Budget { rows: 100, ..Budget::default() });
+        add(&mut tenant, 1, "b: number", rules[1]);
+        write(&mut tenant, STEP, rows(0, 0..55).chain(rows(1, 0..10)));
+        tenant.suspend([QueryId(1)]);
+        write(&mut tenant, STEP, rows(1, 10..50));
+        for id in order {
+            restore(&mut tenant, id as u64, ("b: number", rules[id]), [Basis::Unseen, Basis::Merged][id]);
+            (!is_one_cut).then(|| commit(&mut tenant));
+        }
+        commit(&mut tenant);
+        assert_eq!([0, 1].map(|id| tenant.answer(QueryId(id)).len()), [55, 50]);
+    }
+}
+
 /// Each row of `step` takes most of a budget, so a few hundred take far more than their pairs allow.
 const DEAR: (&str, &str) = ("a: number", "answer(a) :- step(a, b), x = range(b, 9000), x * (x + a) = b.");
 
