@@ -6,6 +6,7 @@
 
 mod clients;
 mod peers;
+mod resting;
 pub(crate) mod waiting;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -22,7 +23,7 @@ use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, d
 use cutwater_stream::{Outlet, RelayClient};
 use cutwater_topology::{Catalog, Layout, Publisher, Reconfigure};
 
-use self::waiting::Announcer;
+use self::{resting::Resting, waiting::Announcer};
 use crate::{
     admission::{DiskAdmission, Reserve},
     consensus::{
@@ -90,6 +91,7 @@ pub struct LogServer {
     settings: Settings,
     /// In the order of their logs, so the cut log's is first if there is one.
     replicas: Vec<Replica>,
+    resting: Resting,
     wal: Wal,
     peers: Peers,
     /// What each peer that has a link said last, less its heads and suspects.
@@ -167,6 +169,7 @@ impl LogServer {
             testimonies: Testimonies::default(),
             has_parked_logs: startup::has_parked_logs(&*io.disk(), &replicas)?,
             replicas,
+            resting: Resting::default(),
             wal,
             peers,
             gossip: BTreeMap::new(),
@@ -250,6 +253,7 @@ impl LogServer {
     /// peers.
     fn tick(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
         self.next_tick = io.now() + TICK;
+        self.resting.wake_all();
         if io.now() >= self.next_disk_check {
             self.check_disk(io)?;
         }
@@ -323,7 +327,7 @@ impl LogServer {
     /// Proposes what has gathered, and starts it on its way to the disk and the peers.
     fn replicate(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
         let mut leadership_moved = false;
-        for replica in &mut self.replicas {
+        for (_, replica) in self.replicas.iter_mut().enumerate().filter(|&(index, _)| !self.resting.contains(index)) {
             let served = replica.serving_term();
             replica.submit(io);
             replica.group.drive(&mut self.wal, &mut self.peers)?;
@@ -348,9 +352,12 @@ impl LogServer {
     /// Lets each replica apply, answer and publish, and returns whether one has more to do. The readers of one begin
     /// with a new cut while the others are still publishing it.
     fn apply(&mut self, io: &mut dyn Io, has_new_cut: bool) -> Result<bool, Fatal> {
-        let mut threads = self.replicas.iter().filter(|replica| replica.uses_a_thread()).count();
+        let mut threads = self.resting.awake(&self.replicas).filter(|replica| replica.uses_a_thread()).count();
         let mut unfinished = false;
-        for replica in &mut self.replicas {
+        for (index, replica) in self.replicas.iter_mut().enumerate() {
+            if self.resting.contains(index) {
+                continue;
+            }
             let used = usize::from(replica.uses_a_thread());
             let may_replay = threads - used < REPLAY_THREADS;
             let mut more = true;
@@ -380,6 +387,9 @@ impl LogServer {
                 }
                 self.head_notifier.push(replica.log, offer);
             }
+            if !more && index != self.compacting && replica.is_at_rest() {
+                self.resting.insert(index);
+            }
         }
         Ok(unfinished)
     }
@@ -391,6 +401,7 @@ impl LogServer {
         }
         for _ in 0..self.replicas.len() {
             self.compacting = (self.compacting + 1) % self.replicas.len();
+            self.resting.wake(self.compacting);
             if self.replicas[self.compacting].begin_housekeeping(
                 io,
                 &self.outlet,
@@ -417,6 +428,7 @@ impl LogServer {
             return Ok(true);
         }
         self.archiving = 0;
+        self.resting.wake_all();
         let least = CHECKPOINT_INTERVAL_PER_LOG * self.replicas.len() as u32;
         let interval = (self.settings.retention / FLOOR_STEPS).max(least).min(CHECKPOINT_INTERVAL);
         // The first batch of a new file is slow, so servers that have started together must not stay in step.
@@ -490,6 +502,7 @@ impl LogServer {
 
 impl Reconfigure for LogServer {
     fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
+        self.resting.wake_all();
         self.follow(io, &catalog.layout)?;
         self.peers.hosts.iter_mut().for_each(|hosts| hosts.follow(catalog));
         self.peers.summons.iter_mut().for_each(|summons| summons.follow(catalog));
@@ -512,6 +525,7 @@ impl Reconfigure for LogServer {
     fn hand_over(&mut self, _: &mut dyn Io) -> bool {
         if !std::mem::replace(&mut self.is_stopping, true) {
             self.reporter.expedite();
+            self.resting.wake_all();
             self.replicas.iter_mut().for_each(|replica| replica.group.begin_stopping());
         }
         self.replicas.iter().all(|replica| {
@@ -558,7 +572,8 @@ impl Role for LogServer {
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         self.wal.collect(io)?;
-        let have_recovered = !self.replicas_in_use().any(|replica| replica.group.is_recovering());
+        let is_recovering = |replica: &Replica| replica.group.is_recovering() && replica.is_in_use(&self.catalog);
+        let have_recovered = !self.resting.awake(&self.replicas).any(is_recovering);
         let logs = self.replicas.iter().take_while(|replica| replica.group.is_covered_by_wal()).count();
         self.peers.cover(io, Coverage { wal: self.wal.end(), logs }, &self.catalog.leaving)?;
         self.peers.save(io, have_recovered)?;
@@ -579,6 +594,9 @@ impl Role for LogServer {
         }
         self.outlet.end_batch_at(self.cut_dispatcher.batch_end);
         let has_new_cut = self.cut_dispatcher.progress() != known;
+        if has_new_cut {
+            self.resting.wake_all();
+        }
         if let Some(seen) = self.cut_dispatcher.seen().filter(|_| has_new_cut && self.cutter.is_none()) {
             self.latest_cut.note(&*io.disk(), seen.cut, seen.epoch);
         }

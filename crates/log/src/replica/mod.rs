@@ -199,6 +199,16 @@ impl Replica {
         matches!(self.applier, ApplierSlot::OnThread(_) | ApplierSlot::Loading(..)) && self.is_replaying()
     }
 
+    /// Whether it is a source's, and has nothing to do until a message, a request, a cut or a tick comes.
+    pub(crate) fn is_at_rest(&self) -> bool {
+        self.is_source()
+            && matches!(self.applier, ApplierSlot::Local(_))
+            && self.idle_at == Some(self.group.committed())
+            && self.group.is_at_rest()
+            && self.requests.bytes() == 0
+            && self.requests.term == self.group.leads()
+    }
+
     /// What its server reports of it, if it leads a source.
     pub(crate) fn report(&self) -> Option<(SourceId, SourceReport)> {
         let (Publisher::Source(source), Some(_)) = (self.log, self.serving_term()) else { return None };

@@ -60,6 +60,7 @@ impl LogServer {
         let Some(at) = self.find(request.log()).filter(|&at| self.replicas[at].serving_term() == Some(term)) else {
             return reply_to.refuse_as_deposed(io);
         };
+        self.resting.wake(at);
         if let (Request::Status, Some(cutter)) = (&request, &self.cutter) {
             let status = cutter.status(io.now(), &self.replicas[at], &self.cut_dispatcher);
             reply_to.reply(io, status);

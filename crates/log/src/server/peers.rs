@@ -40,6 +40,7 @@ impl LogServer {
     pub(super) fn deliver_recovery_messages(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
         for ((peer, log, is_request), message) in std::mem::take(&mut self.recovery_messages) {
             let replica = self.find(log).expect("a server keeps its logs");
+            self.resting.wake(replica);
             let [one, other] = self.replicas[replica].group.members.other_than(self.me);
             let third = if one == peer { other } else { one };
             if !self.peers.is_saved(io.now(), peer, third) {
@@ -54,6 +55,7 @@ impl LogServer {
     fn on_disconnect(&mut self, peer: NodeId) {
         self.recovery_messages.retain(|&(from, ..), _| from != peer);
         self.gossip.remove(&peer);
+        self.resting.wake_all();
         self.slow_peers.on_link_change(peer, false);
         self.avoid_slow_replicas();
         for replica in &mut self.replicas {
@@ -110,6 +112,7 @@ impl LogServer {
         for peer in self.peers.take_admitted() {
             self.recovery_messages.retain(|&(from, ..), _| from != peer);
             self.told_leads_cuts = None;
+            self.resting.wake_all();
             self.slow_peers.on_link_change(peer, true);
             self.peers.send(peer, &Envelope::Usage(self.disk.space.usage()));
             let is_alone = self.peers.is_alone_with(now, peer);
@@ -128,6 +131,7 @@ impl LogServer {
         match envelope {
             Envelope::Log(log, message) => {
                 let Some(replica) = self.find(log) else { return Ok(()) };
+                self.resting.wake(replica);
                 match &message {
                     PeerMessage::RecoveryRequest | PeerMessage::RecoveryState { .. } => {
                         let is_request = matches!(message, PeerMessage::RecoveryRequest);
@@ -178,6 +182,7 @@ impl LogServer {
             Envelope::Saved(tenures) => self.peers.on_saved(peer, tenures),
             Envelope::Claim(log, claim) => {
                 if let Some(replica) = self.find(log) {
+                    self.resting.wake(replica);
                     self.replicas[replica].on_claim(io.now(), peer, claim);
                 }
             }
@@ -209,6 +214,7 @@ impl LogServer {
     }
 
     pub(super) fn avoid_slow_replicas(&mut self) {
+        self.resting.wake_all();
         for Replica { group, .. } in &mut self.replicas {
             group.avoid(self.slow_peers.to_avoid(group.members));
         }

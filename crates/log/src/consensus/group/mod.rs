@@ -384,6 +384,13 @@ impl Group {
         self.raft.store().failure.take().map_or(Ok(()), Err)
     }
 
+    /// Whether it has nothing to write or send, and waits for no disk.
+    pub(crate) fn is_at_rest(&self) -> bool {
+        let is_written = self.raft.raft_log.unstable_entries().is_empty() && self.writes.is_empty();
+        let is_sent = self.raft.msgs.is_empty() && self.held_messages.is_empty();
+        is_written && is_sent && self.probe == Probe::Done && self.recovery.is_none() && self.transfer.is_none()
+    }
+
     /// Rewrites to a new write-ahead log what is not in the archive, and returns the archive's files to sync.
     pub(crate) fn checkpoint(&mut self, wal: &mut Wal) -> io::Result<Vec<Arc<dyn File>>> {
         self.write(wal);
