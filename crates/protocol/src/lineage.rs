@@ -70,12 +70,18 @@ impl Lineage {
     }
 
     /// The branch of a cut; `None` before the first, where the epoch alone names the history.
+    #[inline]
     pub fn branch_at(&self, cut: Cut) -> Option<BranchId> {
+        if let Some((_, id)) = self.last.filter(|&(first, _)| first <= cut) {
+            return Some(id);
+        }
         self.branches[..self.branches.partition_point(|&(first, _)| first <= cut)].last().map(|&(_, id)| id)
     }
 
     /// The first of a program's fences after a cut.
+    #[inline]
     pub fn fence_after(&self, program: ProgramId, cut: Cut) -> Option<Cut> {
+        self.last.filter(|&(first, _)| first > cut)?;
         let later = self.branches.iter().rev().take_while(|&&(first, _)| first > cut);
         later.filter(|(_, id)| id.fences(program)).map(|&(first, _)| first).last()
     }
@@ -89,6 +95,7 @@ impl Lineage {
 
     /// Whether `other` shows that this lineage, followed up to the cut `upper`, is of another history. One that merely
     /// knows fewer branches shows nothing.
+    #[inline]
     pub fn conflicts_with(&self, upper: Option<Cut>, other: &Lineage) -> bool {
         if self.extends(other) {
             return false;

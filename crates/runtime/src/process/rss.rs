@@ -3,7 +3,7 @@
 //! Growth leaves free memory behind: the buffers of a load, and the smaller arrays that tables had before. An allocator
 //! gives that back only in the course of further work, of which most processes have little. So it is asked to, once.
 
-use std::{fs, time::Duration};
+use std::{fs::File, os::unix::fs::FileExt, time::Duration};
 
 use crate::Instant;
 
@@ -15,6 +15,8 @@ const GROWTH_DIVISOR: u64 = 16;
 /// The resident size of this process, over time.
 #[derive(Default)]
 pub(super) struct RssMonitor {
+    /// Kept open, as finding the file costs more than reading it.
+    statm: Option<File>,
     sampled: Option<Instant>,
     pages: u64,
     is_growing: bool,
@@ -27,7 +29,7 @@ impl RssMonitor {
             return false;
         }
         self.sampled = Some(now);
-        own_pages().is_some_and(|pages| self.record(pages))
+        self.own_pages().is_some_and(|pages| self.record(pages))
     }
 
     fn record(&mut self, pages: u64) -> bool {
@@ -36,13 +38,16 @@ impl RssMonitor {
         self.pages = pages;
         was_growing && !self.is_growing
     }
-}
 
-/// The resident pages that no file backs.
-fn own_pages() -> Option<u64> {
-    let text = fs::read_to_string("/proc/self/statm").ok()?;
-    let mut numbers = text.split(' ').skip(1).map_while(|number| number.parse::<u64>().ok());
-    numbers.next()?.checked_sub(numbers.next()?)
+    /// The resident pages that no file backs.
+    fn own_pages(&mut self) -> Option<u64> {
+        self.statm = self.statm.take().or_else(|| File::open("/proc/self/statm").ok());
+        let mut line = [0; 128];
+        let length = self.statm.as_ref()?.read_at(&mut line, 0).ok()?;
+        let mut numbers =
+            str::from_utf8(&line[..length]).ok()?.split(' ').skip(1).map_while(|it| it.parse::<u64>().ok());
+        numbers.next()?.checked_sub(numbers.next()?)
+    }
 }
 
 #[cfg(test)]
@@ -54,6 +59,6 @@ mod tests {
         let mut monitor = RssMonitor::default();
         let sizes = [100, 200, 201, 150, 151, 152, 300, 250, 250];
         assert_eq!(Vec::from_iter(sizes.into_iter().filter(|&pages| monitor.record(pages))), [201, 250]);
-        assert!(own_pages().is_some_and(|pages| pages > 0));
+        assert!((0..2).all(|_| monitor.own_pages().is_some_and(|pages| pages > 0)));
     }
 }
