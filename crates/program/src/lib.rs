@@ -572,6 +572,7 @@ impl Role for ProgramNode {
             .min(self.absences.fetch.as_mut().map_or(Instant::NEVER, |fetch| fetch.inlet.poll(io)))
             .min(self.inlet.poll(io));
         self.tell_relays(io);
+        let deadline = if self.relays.wake(&mut self.inlet) { Instant::START } else { deadline };
         let awaits_others = self.absences.fetch.is_some() || self.tenant_trials.is_running() || heavy_cut.is_some();
         if self.outlet.is_caught_up() && self.runner.awaits_only_input() && !awaits_others {
             self.inlet.awaited(&self.relays).for_each(|link| io.defer_until_readable(link));

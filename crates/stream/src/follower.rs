@@ -42,7 +42,7 @@ use crate::{
     Extent, Input, Selection,
     frame::{BATCH_WAIT, CREDIT_BYTES, Request},
     rejoin::{Recent, Rejoin},
-    relay::{HEARTBEAT, Route},
+    relay::Route,
 };
 
 const NORMAL_TIMEOUT: Timeout = Timeout { silence: Duration::from_millis(200), grace: Duration::from_millis(150) };
@@ -271,14 +271,22 @@ impl Follower {
         self.last_frame = now;
         self.mid_cut = mid_cut.then_some(now);
         self.disconnects = 0;
-        let flows = !mid_cut && !self.standby && now - self.last_cut < SHORT_TIMEOUT.silence;
+        let interval = if mid_cut { Duration::MAX } else { self.route.interval(now - self.last_cut) };
+        let flows = !self.standby && interval < SHORT_TIMEOUT.silence;
         self.short_timeout_until = if flows { now + SHORT_TIMEOUT_LASTS } else { Instant::START };
-        let batches_flow = !mid_cut && self.standby && now - self.last_cut < NORMAL_TIMEOUT.silence;
+        let batches_flow = self.standby && interval < NORMAL_TIMEOUT.silence;
         self.response_expected_until = if flows || batches_flow { now + RESPONSE_EXPECTED } else { Instant::START };
         if !mid_cut {
-            let interval = (now - std::mem::replace(&mut self.last_cut, now)).min(LONGEST_SILENCE);
+            let interval = interval.min(LONGEST_SILENCE);
+            self.last_cut = now;
             self.mean_interval = (self.mean_interval * (INTERVAL_PARTS - 1) + interval) / INTERVAL_PARTS;
         }
+    }
+
+    /// A relay has told of progress. Silence counts from when that was made.
+    pub(crate) fn on_relayed(&mut self, now: Instant) {
+        self.on_frame(now, 0, false);
+        self.last_frame = Instant::START + (now - Instant::START).saturating_sub(self.route.stalled_for());
     }
 
     /// Logs a change of copy once the new one has sent a cut, so that failed attempts leave no lines.
@@ -336,7 +344,7 @@ impl Follower {
             let timeout = if self.is_mid_cut_or_silent() { self.timeout(now) } else { NORMAL_TIMEOUT };
             let grace = if self.late_rounds >= LATE_ROUNDS { timeout.grace.min(LATE) } else { timeout.grace };
             let grace = (grace + self.slack) * (1 << self.failovers_at(frontier).min(GRACE_DOUBLINGS));
-            let wait = if self.route.is_muted() { wait + HEARTBEAT } else { wait };
+            let wait = wait + self.route.delay();
             let due = now + LATE + self.slack + wait;
             let deadline = if has_had_grace { now } else { now + grace + wait };
             let lead = Lead { progress: (epoch, upper), deadline };
@@ -516,7 +524,7 @@ impl Follower {
 
     fn end_of_silence(&self) -> Instant {
         let since = self.last_frame.max(self.probed);
-        since + self.timeout(since).silence + self.slack
+        (since + self.timeout(since).silence + self.slack).max(self.route.sleeps_until())
     }
 
     /// From when the copy being read is unresponsive, unless it answers its probe.

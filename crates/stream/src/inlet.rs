@@ -374,7 +374,7 @@ impl Inlet {
             self.floor = self.floor.max(route.floor);
             if let Some(upper) = route.upper.filter(|&upper| Some(upper) > self.multiplexer.upper(input)) {
                 self.advance(input, upper)?;
-                self.followers[input].on_frame(io.now(), 0, false);
+                self.followers[input].on_relayed(io.now());
                 check_history(&self.lineages[input], Some(upper), &self.lineage)?;
                 has_advanced = true;
             }

@@ -36,6 +36,8 @@ struct RelayLink {
     registered: Vec<SubscriptionId>,
     /// As in the last update.
     idle_after: Option<Cut>,
+    /// Whether the node sleeps by its last notice.
+    sleeps: bool,
     /// What it has yet to be told, and whether any of that is more than an `upper`.
     outputs: Watermarks,
     has_sent_directly: bool,
@@ -46,9 +48,15 @@ pub struct RelayEvent {
     relay: NodeId,
     /// `None` if its link has closed.
     inputs: Option<Watermarks>,
+    sleeps: bool,
 }
 
 impl RelayEvent {
+    /// Whether the reader sleeps from now on, if this is of the given relay.
+    pub(super) fn sleep_by(&self, relay: NodeId) -> Option<bool> {
+        (relay == self.relay).then_some(self.sleeps)
+    }
+
     /// The watermark of a subscription, if that has changed.
     pub(super) fn news_of(&self, relay: NodeId, id: SubscriptionId) -> Option<Option<Watermark>> {
         match &self.inputs {
@@ -70,11 +78,11 @@ impl RelayClient {
         let relay = self.relays.get_mut(&link.peer).expect("a relay that has been dialed");
         let Event::Received(message) = event else {
             relay.on_closed();
-            return Ok(RelayEvent { relay: link.peer, inputs: None });
+            return Ok(RelayEvent { relay: link.peer, inputs: None, sleeps: false });
         };
-        let Notice { inputs, answered } = decode_positional(&message)?;
-        relay.answered = Some(answered);
-        Ok(RelayEvent { relay: link.peer, inputs: Some(inputs) })
+        let Notice { inputs, answered, may_sleep } = decode_positional(&message)?;
+        (relay.answered, relay.sleeps) = (Some(answered), may_sleep && relay.idle_after.is_some());
+        Ok(RelayEvent { relay: link.peer, inputs: Some(inputs), sleeps: relay.sleeps })
     }
 
     /// Names all the inlets that are to read through relays, and the relay for each publisher. It takes effect at the next poll.
@@ -111,6 +119,16 @@ impl RelayClient {
         for (&node, relay) in &mut self.relays {
             relay.send(io, node, self.linger, idle_after.filter(|_| proxy == Some(node)));
         }
+    }
+
+    /// Wakes an inlet that sleeps, if the last poll has found that its node must run at every cut again. It is then to be polled at once.
+    pub fn wake(&mut self, inlet: &mut Inlet) -> bool {
+        let is_over = |relay: &mut RelayLink| relay.idle_after.is_none() && std::mem::take(&mut relay.sleeps);
+        let wakes = self.relays.values_mut().any(is_over);
+        if wakes {
+            inlet.followers_mut().iter_mut().for_each(|follower| follower.route.wake());
+        }
+        wakes
     }
 
     pub(crate) fn link(&self, relay: NodeId) -> Option<Link> {
@@ -156,6 +174,7 @@ impl RelayLink {
     }
 
     fn on_closed(&mut self) {
-        *self = RelayLink { dialed: self.dialed, inputs: std::mem::take(&mut self.inputs), ..RelayLink::default() };
+        let inputs = std::mem::take(&mut self.inputs);
+        *self = RelayLink { dialed: self.dialed, sleeps: self.sleeps, inputs, ..RelayLink::default() };
     }
 }

@@ -10,6 +10,10 @@
 //!
 //! A [`Watermark`] stays true however late it comes. A reader *mutes* its publisher's bare progress only while the relay keeps up, so
 //! without a relay every subscription works by itself. `docs/model.md` has the argument.
+//!
+//! While cuts flow through all of a program's inputs, the relay lets it *sleep*: it hears of them seldom, and does not time their silence.
+//! If one stalls, the relay says so at once. If the relay itself does, the last node of the chain notices, as that never sleeps. It unmutes
+//! its publishers, which wakes them, and so on upstream.
 
 mod client;
 mod route;
@@ -28,6 +32,8 @@ pub use self::{
 
 /// While cuts flow, a program that gets no rows still hears of them this often. That is how it knows that its inputs live.
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(30);
+/// And this often while it sleeps. Its reports and its answers to probes are then about as old as a standby's.
+pub(crate) const SLEEP: Duration = Duration::from_millis(120);
 
 /// A reader's random name for one subscription.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -70,4 +76,6 @@ struct Notice {
     inputs: Watermarks,
     /// The cut up to which the relay has answered for it.
     answered: Cut,
+    /// Whether it may sleep until the next notice.
+    may_sleep: bool,
 }

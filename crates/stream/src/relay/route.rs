@@ -8,13 +8,15 @@ use std::time::Duration;
 use cutwater_protocol::{Cut, Lineage};
 use cutwater_runtime::{Instant, Io, Link, NodeId, slowness::Penalty};
 
-use super::{HEARTBEAT, RelayEvent, SubscriptionId, Watermark};
+use super::{HEARTBEAT, RelayEvent, SLEEP, SubscriptionId, Watermark};
 use crate::frame::{Frame, Request};
 
 /// A relay is late if progress takes this much longer through it than directly.
 const LATE: Duration = HEARTBEAT.saturating_mul(2);
 /// For how long it is then done without, the first time.
 const FIRST_PENALTY: Duration = Duration::from_millis(200);
+/// A reader that sleeps wakes by itself after so long.
+const LONGEST_SLEEP: Duration = SLEEP.saturating_add(LATE);
 
 /// The reader's end.
 pub(crate) struct Route {
@@ -31,6 +33,11 @@ pub(crate) struct Route {
     pub(crate) floor: Cut,
     /// The earliest progress that has come on the link and not yet through the relay, and when.
     unconfirmed: Option<(Cut, Instant)>,
+    /// Since when its reader sleeps, and whether it did so until the relay's last notice.
+    asleep_since: Option<Instant>,
+    has_slept: bool,
+    /// How long before that notice the inputs had stalled, if that is why it came.
+    stalled_for: Duration,
     penalty: Penalty,
     slack: Duration,
 }
@@ -46,6 +53,9 @@ impl Route {
             upper,
             floor,
             unconfirmed,
+            asleep_since: None,
+            has_slept: false,
+            stalled_for: Duration::ZERO,
             penalty: Penalty::new(FIRST_PENALTY),
             slack,
         }
@@ -67,8 +77,33 @@ impl Route {
         id
     }
 
-    pub(crate) fn is_muted(&self) -> bool {
-        self.is_muted
+    /// How much later than directly its progress may come.
+    pub(crate) fn delay(&self) -> Duration {
+        match self.asleep_since {
+            _ if !self.is_muted => Duration::ZERO,
+            None => HEARTBEAT,
+            Some(_) => SLEEP,
+        }
+    }
+
+    /// Until when silence says nothing, as the relay would tell of a stall.
+    pub(crate) fn sleeps_until(&self) -> Instant {
+        self.asleep_since.filter(|_| self.is_muted).map_or(Instant::START, |since| since + LONGEST_SLEEP + self.slack)
+    }
+
+    /// The most that the cuts were apart, if so long has passed since the last was heard of. A reader sleeps only while they flow.
+    pub(crate) fn interval(&mut self, passed: Duration) -> Duration {
+        let has_slept = std::mem::take(&mut self.has_slept) || self.asleep_since.is_some();
+        if has_slept && passed <= LONGEST_SLEEP { passed.min(HEARTBEAT) } else { passed }
+    }
+
+    /// How old the progress of the relay's last notice was.
+    pub(crate) fn stalled_for(&self) -> Duration {
+        self.stalled_for
+    }
+
+    pub(super) fn wake(&mut self) {
+        self.has_slept |= self.asleep_since.take().is_some();
     }
 
     /// Whether the relay has yet to repeat some progress. Its word must then be read as it comes, or it would count as late.
@@ -100,6 +135,11 @@ impl Route {
 
     /// Takes what concerns this subscription of a relay's event.
     pub(crate) fn on_event(&mut self, io: &mut dyn Io, event: &RelayEvent) {
+        if let Some(sleeps) = self.way.and_then(|(_, relay, _)| event.sleep_by(relay)) {
+            self.stalled_for = if self.asleep_since.is_some() && !sleeps { HEARTBEAT } else { Duration::ZERO };
+            self.wake();
+            self.asleep_since = sleeps.then(|| io.now());
+        }
         let Some(news) = self.way.and_then(|(_, relay, id)| event.news_of(relay, id)) else { return };
         let Some(watermark) = news else { return self.set_muted(io, false) };
         self.pending = Some(watermark);

@@ -1,6 +1,7 @@
 //! The relay's state: the watermark of each subscription, and what follows from them for each node.
 //!
-//! A node is *notified* at once when all its inputs have reached a cut for which the relay cannot answer. Other news waits a little.
+//! A node is *notified* at once when all its inputs have reached a cut for which the relay cannot answer. Other news waits a little,
+//! and longer for a node that sleeps. That is woken once its inputs have stood still for a heartbeat, with or without news.
 //! Only the latest watermark of a subscription is kept, so memory does not grow behind a node that lags or does not read.
 
 use std::collections::BTreeSet;
@@ -9,7 +10,7 @@ use cutwater_protocol::Cut;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, decode_positional};
 use foldhash::HashMap;
 
-use super::{HEARTBEAT, Inputs, Notice, SubscriptionId, Update, Watermark};
+use super::{HEARTBEAT, Inputs, Notice, SLEEP, SubscriptionId, Update, Watermark};
 
 /// Tracks the progress of subscriptions, and passes it on.
 #[derive(Default)]
@@ -33,7 +34,18 @@ struct Node {
     /// The cut that all its inputs had reached when it was last notified.
     notified: Cut,
     notified_at: Instant,
+    /// Whether that notice has let it sleep.
+    sleeps: bool,
+    flow: Flow,
     due: Instant,
+}
+
+/// How all of a node's inputs together advance.
+struct Flow {
+    reached: Cut,
+    advanced_at: Instant,
+    /// Since when they have done so at least once in each heartbeat.
+    since: Instant,
 }
 
 #[derive(Default)]
@@ -129,7 +141,7 @@ impl Tracker {
                 }
             });
         }
-        node.idle_after = idle_after;
+        (node.idle_after, node.sleeps) = (idle_after, node.sleeps && idle_after.is_some());
         changed.insert(id);
     }
 
@@ -176,10 +188,12 @@ impl Tracker {
             has_news |= watermark != notified;
             is_withdrawn |= watermark.is_none() && notified.is_some();
         }
+        node.flow.note(now, reached);
         let heartbeat = if node.idle_after.is_some() { node.notified_at + HEARTBEAT } else { now };
         let mut due = match has_news {
-            false => Instant::NEVER,
             true if is_withdrawn || reached > node.notified.max(node.answered) => now,
+            _ if node.sleeps => node.flow.stalls_at().min(node.notified_at + SLEEP),
+            false => Instant::NEVER,
             true => node.due.min(heartbeat.max(now + node.inputs.linger)),
         };
         if due <= now && io.unsent(node.link) > 0 {
@@ -190,8 +204,11 @@ impl Tracker {
                 (std::mem::replace(notified, *watermark) != *watermark).then_some((input, *watermark))
             };
             let inputs = node.inputs.ids.iter().filter_map(news).collect();
-            io.send_positional(node.link, &Notice { inputs, answered: node.answered });
-            (node.notified, node.notified_at, due) = (reached, now, Instant::NEVER);
+            // Only a reader could wake it if this relay fell silent.
+            node.sleeps = node.idle_after.is_some() && !node.outputs.is_empty() && node.flow.is_steady(now);
+            io.send_positional(node.link, &Notice { inputs, answered: node.answered, may_sleep: node.sleeps });
+            (node.notified, node.notified_at) = (reached, now);
+            due = if node.sleeps { node.flow.stalls_at() } else { Instant::NEVER };
         }
         if due != node.due {
             self.timers.remove(&(std::mem::replace(&mut node.due, due), id));
@@ -210,7 +227,27 @@ impl Node {
             answered: Cut(0),
             notified: Cut(0),
             notified_at: now,
+            sleeps: false,
+            flow: Flow { reached: Cut(0), advanced_at: now, since: now },
             due: Instant::NEVER,
         }
+    }
+}
+
+impl Flow {
+    fn note(&mut self, now: Instant, reached: Cut) {
+        if std::mem::replace(&mut self.reached, reached) < reached {
+            self.since = if now < self.stalls_at() { self.since } else { now };
+            self.advanced_at = now;
+        }
+    }
+
+    fn stalls_at(&self) -> Instant {
+        self.advanced_at + HEARTBEAT
+    }
+
+    /// A standby's batch is over sooner, and so is no flow.
+    fn is_steady(&self, now: Instant) -> bool {
+        now < self.stalls_at() && self.advanced_at >= self.since + 2 * HEARTBEAT
     }
 }

@@ -301,7 +301,8 @@ impl Role for Node {
         let deadline = deadline.min(self.outlet.poll(io)?);
         self.relays.route(io, self.union.iter_mut().map(|union| &mut union.inlet), |_| Some(self.relay));
         self.relays.poll(io, Some(&mut self.outlet), self.union.as_ref().and_then(|union| union.released));
-        Ok(deadline)
+        let wakes = self.union.as_mut().is_some_and(|union| self.relays.wake(&mut union.inlet));
+        Ok(if wakes { Instant::START } else { deadline })
     }
 }
 

@@ -53,6 +53,26 @@ fn a_node_without_rows_hears_of_few_cuts() {
 }
 
 #[test]
+fn a_node_with_readers_sleeps_through_more_while_they_flow() {
+    assert!(messages_per_cut(&mut diamond(0)) < 0.025);
+}
+
+/// The later standbys are paused too, so that only the sleepers can find the way around. Awake, they take 131 ms.
+#[test]
+fn a_node_that_sleeps_leaves_a_paused_input_as_soon_as_one_that_does_not() {
+    let longest = (0..20).map(|phase| {
+        let graph = &mut diamond(phase);
+        flow(graph, 3 * phase as usize);
+        graph.streams[2..].iter().for_each(|stream| graph.world.pause(stream.copies[1]));
+        graph.world.pause(graph.streams[1].copies[0]);
+        graph.cut(BULK);
+        flow(graph, CUTS / 2)
+    });
+    let mean = longest.sum::<Duration>() / 20;
+    assert!(mean < Duration::from_millis(140), "{mean:?}");
+}
+
+#[test]
 fn a_new_floor_reaches_the_nodes_that_get_no_rows() {
     let graph = &mut diamond(0);
     graph.raise_floor();
