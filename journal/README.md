@@ -202,6 +202,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [A reader keeps its link to the copy that it leaves](kept-links.md)
 - [The pace and the balancer on many hosts](pace-and-balance-on-many-hosts.md)
 - [Bare progress goes through a relay, and rows do not](relays.md)
+- [Fewer turns, since a turn cannot be made much thinner](fewer-turns.md)
 - [A source's rows in files, and logs that start near the head](rows-on-disk.md)
 - [Growing from one host](growing-from-one-host.md)
 - [Asking once, and previewing a write](previewing-a-write.md)
