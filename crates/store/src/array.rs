@@ -23,8 +23,10 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// It has huge pages from this size on. Below it, the unused part of the last would be too large a share.
 const HUGE_BYTES: usize = 8 << 20;
 
+/// Items that are plain data.
 #[derive(Debug)]
-pub(crate) enum Array<T> {
+pub enum Array<T> {
+    /// On the heap.
     Small(Vec<T>),
     /// With the number of its items.
     Large(Box<MmapMut>, usize),
@@ -56,7 +58,15 @@ impl<T: Pod> Array<T> {
         }
     }
 
-    /// The same, if all new items are about to be written. Idle cores then take their page faults, which can cost more than filling
+    /// Adds an item at its end.
+    #[inline]
+    pub fn push(&mut self, item: T) {
+        let length = self.len();
+        self.lengthen(length + 1);
+        self[length] = item;
+    }
+
+    /// As [`Array::grow`], if all new items are about to be written. Idle cores then take their page faults, which can cost more than filling
     /// them: a virtual machine may first have to get the memory from its host.
     pub fn grow_eagerly(&mut self, length: usize) {
         let new = self.len() * size_of::<T>() / HUGE_PAGE_BYTES..length * size_of::<T>() / HUGE_PAGE_BYTES;
@@ -71,10 +81,19 @@ impl<T: Pod> Array<T> {
         }
     }
 
+    #[inline]
     fn lengthen(&mut self, length: usize) {
-        let capacity = capacity_for::<T>(length);
         match self {
             Array::Small(items) if length <= items.capacity() => items.resize(length, T::zeroed()),
+            Array::Large(mapping, items) if length * size_of::<T>() <= mapping.len() => *items = length,
+            _ => self.reallocate(length),
+        }
+    }
+
+    #[inline(never)]
+    fn reallocate(&mut self, length: usize) {
+        let capacity = capacity_for::<T>(length);
+        match self {
             Array::Small(items) if capacity * size_of::<T>() < MAPPED_BYTES => {
                 items.reserve_exact(capacity - items.len());
                 items.resize(length, T::zeroed());
@@ -86,9 +105,7 @@ impl<T: Pod> Array<T> {
                 *self = Array::Large(Box::new(mapping), length);
             }
             Array::Large(mapping, items) => {
-                if length * size_of::<T>() > mapping.len() {
-                    resize(mapping, mapped_bytes::<T>(capacity));
-                }
+                resize(mapping, mapped_bytes::<T>(capacity));
                 *items = length;
             }
         }

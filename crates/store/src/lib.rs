@@ -13,5 +13,5 @@ pub mod symbols;
 pub mod table;
 mod ulimit;
 
-pub use array::reserve;
+pub use array::{Array, reserve};
 pub use ulimit::set_ulimit;

@@ -139,7 +139,7 @@ impl PublicCache {
 
     /// What it takes to advance to a version, whose indexes the tenant can afford.
     ///
-    /// It scans the view's changes, or the cached rows and the read set, whichever is smaller.
+    /// It scans the view's changes, or the cached rows and the keys that are read, whichever is smaller.
     pub fn update_to(&self, version: u64, paths: Paths, reads: &ReadSet, budget: usize) -> Update {
         let mut update = Update::default();
         if self.indexes.is_empty() && self.held.is_empty() {
@@ -148,7 +148,8 @@ impl PublicCache {
         for (place, columns) in self.indexes.iter().enumerate() {
             self.view.index(columns, version, self.max_rows(place, budget));
         }
-        if let Some(changed) = self.view.between(self.version, version, self.held.len() + reads.len()) {
+        let keys = paths.iter().map(|&(path, _)| reads.keys(path)).sum::<usize>();
+        if let Some(changed) = self.view.between(self.version, version, self.held.len() + keys) {
             for (row, is_present) in changed {
                 match (self.held.contains(&row), is_present) {
                     (false, true) if is_read(&row, paths, reads) => _ = update.gained.insert(row),
@@ -191,16 +192,19 @@ impl PublicCache {
         self.note(changes.finish())
     }
 
-    /// Lets go of the rows that are no longer read, and returns their deletions. If it is known which reads have ended,
+    /// Lets go of the rows that are no longer read, and returns their deletions. If a few reads are known to have ended,
     /// only their rows are looked at.
     pub fn evict(&mut self, ended: Option<&[(PathId, u32)]>, paths: Paths, reads: &ReadSet) -> Changes {
-        let mut doubtful = Vec::from_iter(self.held.iter().take_while(|_| ended.is_none()).cloned());
-        for (path, columns) in paths {
+        // To look at a row that is held costs less than to search the view for a key.
+        let ended = ended.filter(|ended| 2 * ended.len() < self.held.len());
+        let all = self.held.iter().take_while(|_| ended.is_none());
+        let mut doubtful = Vec::from_iter(all.filter(|row| !is_read(row, paths, reads)).cloned());
+        for (path, columns) in paths.iter().take_while(|_| ended.is_some()) {
             let own = ended.into_iter().flatten().filter(|&&(of, hash)| of == *path && !reads.has(of, hash));
             let hashes = Vec::from_iter(own.map(|&(_, hash)| hash));
             doubtful.extend(self.view.find(self.version, columns, &hashes).flatten());
         }
-        doubtful.retain(|row| !is_read(row, paths, reads));
+        doubtful.retain(|row| ended.is_none() || !is_read(row, paths, reads));
         self.remove(doubtful)
     }
 

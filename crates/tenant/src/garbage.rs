@@ -6,6 +6,7 @@
 //! Only a sweep gives the exact charge. In between, the need includes garbage, and lacks the *doubtful* texts: those that a view had
 //! brought, and that queries may have come to hold alone. So a verdict sweeps first if the two together exceed the limit.
 
+use cutwater_rows::Type;
 use cutwater_store::{
     symbols::{Symbols, collector::bytes_only_in},
     table::Table,
@@ -87,7 +88,8 @@ impl Tenant {
         let before = self.collector.sweeps;
         self.collector.sweep(&mut self.context.symbols, table_bytes, tables, held);
         if self.collector.sweeps > before {
-            let needed = derived.chain(self.views.read_tables());
+            let is_own = |table: &&Table| self.views.own_tables().any(|own| std::ptr::eq(own, *table));
+            let needed = derived.chain(self.views.read_tables().filter(|table| !is_own(table)));
             self.swept_bytes = bytes_only_in((needed, constants), self.views.own_tables(), &self.context.symbols);
             self.view_symbol_bytes = self.context.symbols.bytes() - self.swept_bytes;
             self.views.doubtful_bytes = 0;
@@ -97,10 +99,9 @@ impl Tenant {
 
 /// At least the memory of the texts in the rows that a table gains (1) or loses (-1) in this step.
 pub(crate) fn changed_text_bytes(table: &Table, change: i64, symbols: &Symbols) -> usize {
-    let offsets = table.symbol_offsets();
-    if offsets.is_empty() {
+    if !table.may_have_change(change) || !table.kinds().contains(&Type::Symbol) {
         return 0;
     }
-    let rows = table.changed(change);
+    let (offsets, rows) = (table.symbol_offsets(), table.changed(change));
     rows.iter().flat_map(|&row| table.key(row, &offsets)).map(|word| Symbols::bytes_of(symbols.text(word).len())).sum()
 }

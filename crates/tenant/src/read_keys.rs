@@ -39,6 +39,10 @@ struct Several {
 }
 
 impl Keys {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
     pub fn is_empty(&self) -> bool {
         self.len == 0
     }

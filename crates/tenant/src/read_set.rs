@@ -100,6 +100,11 @@ impl ReadSet {
         self.paths.get(path as usize).is_none_or(Keys::is_empty)
     }
 
+    /// How many keys are read along a path, or a few more.
+    pub fn keys(&self, path: PathId) -> usize {
+        self.paths.get(path as usize).map_or(0, Keys::len)
+    }
+
     /// The hashes of the keys that are read along a path, in order.
     pub fn hashes(&self, path: PathId) -> Vec<u32> {
         let all = self.paths.get(path as usize).into_iter().flat_map(Keys::hashes);

@@ -11,9 +11,11 @@
 //!
 //! A root's value is strictly better than any below it, so its count is that of all the members with that value.
 
+use bytemuck::{Pod, Zeroable};
 use cutwater_plan::Extreme;
 use cutwater_rows::Type;
 use cutwater_store::{
+    Array,
     symbols::Symbols,
     table::words::{join_words, split_words},
 };
@@ -29,7 +31,8 @@ const SLACK_BYTES: i64 = 256;
 /// The top of a heap: the two words of a value, its count, and its first child. All zero for an empty heap.
 pub(crate) type Root = [u32; 4];
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
 struct Node {
     /// A number, or a symbol's word.
     value: [u32; 2],
@@ -42,7 +45,7 @@ struct Node {
 pub(crate) struct Heaps {
     best: Extreme,
     kind: Type,
-    nodes: Vec<Node>,
+    nodes: Array<Node>,
     members: i64,
     /// The sizes of the present members, and of all insertions and deletions so far. A symbol's text is part of its
     /// size.
@@ -53,7 +56,7 @@ pub(crate) struct Heaps {
 
 impl Heaps {
     pub fn new(best: Extreme, kind: Type) -> Heaps {
-        Heaps { best, kind, nodes: Vec::new(), members: 0, member_bytes: 0, taken_bytes: 0, is_stale: false }
+        Heaps { best, kind, nodes: Array::default(), members: 0, member_bytes: 0, taken_bytes: 0, is_stale: false }
     }
 
     pub fn bytes(&self) -> usize {

@@ -76,6 +76,7 @@ impl SymbolCollector {
         tables: impl Iterator<Item = &'a Table>,
         held: impl Iterator<Item = &'a u32>,
     ) {
+        symbols.end_step();
         if !self.is_worthwhile(symbols, table_bytes) && !self.is_due && self.collection.is_none() {
             return;
         }
@@ -116,7 +117,7 @@ impl Collection {
         for table in tables.skip(self.tables) {
             let end = self.marked_from.min(table.bound());
             self.marked_from = (end as usize).saturating_sub(*items) as RowId;
-            self.marks.add_rows(table, table.ids_in(self.marked_from..end));
+            table.visit_symbols(self.marked_from..end, |word| self.marks.add(word));
             if self.marked_from > 0 {
                 return false;
             }
@@ -169,8 +170,8 @@ pub fn bytes_only_in<'a>(
     symbols: &Symbols,
 ) -> usize {
     let [mut held, mut in_others] = [(); 2].map(|()| Marks::new(symbols));
-    tables.for_each(|table| held.add_rows(table, table.ids()));
-    others.for_each(|table| in_others.add_rows(table, table.ids()));
+    tables.for_each(|table| table.visit_symbols(0..table.bound(), |word| held.add(word)));
+    others.for_each(|table| table.visit_symbols(0..table.bound(), |word| in_others.add(word)));
     constants.for_each(|&word| held.add(word));
     let words = (0..symbols.bound() as u32).filter(|&word| held.has(word) && !in_others.has(word));
     words.map(|word| Symbols::bytes_of(symbols.text(word).len())).sum()

@@ -128,8 +128,25 @@ impl Table {
 
     /// Where the symbols are in a row.
     pub fn symbol_offsets(&self) -> SmallVec<[u32; 8]> {
-        let symbols = (0..self.kinds.len()).filter(|&column| self.kinds[column] == Type::Symbol);
-        symbols.map(|column| self.offsets(column).start).collect()
+        let (mut offsets, mut offset) = (SmallVec::new(), 0);
+        for &kind in &self.kinds {
+            if kind == Type::Symbol {
+                offsets.push(offset);
+            }
+            offset += width(kind) as u32;
+        }
+        offsets
+    }
+
+    /// Visits each symbol of the rows among some ids.
+    #[inline]
+    pub fn visit_symbols(&self, ids: Range<RowId>, mut visit: impl FnMut(u32)) {
+        let places = words::few(self.symbol_offsets().into_iter().map(|it| self.records.places[it as usize] as usize));
+        let (places, stride) = (&places[..], self.records.stride as usize);
+        let records = self.records.words[ids.start as usize * stride..ids.end as usize * stride].chunks_exact(stride);
+        for record in records.take_while(|_| !places.is_empty()).filter(|record| record[0] & VACANT == 0) {
+            places.iter().for_each(|&place| visit(record[place]));
+        }
     }
 
     /// How many rows are [`NEW`].

@@ -195,10 +195,14 @@ fn is_unused(columns: &Columns) -> bool {
 
 /// What [`AccessPath::hashes`](crate::views::AccessPath::hashes) gives for these columns of a row.
 pub(crate) fn hash_key(row: &[u8], columns: &[usize]) -> u32 {
-    let values: SmallVec<[Value; 8]> = Row::from_bytes(row).values().collect();
-    let parts = columns.iter().flat_map(|&column| match values[column] {
-        Value::Symbol(text) => [Some(digest(text)), None],
-        Value::Number(number) => split_words(number).map(Some),
-    });
-    parts.flatten().fold(0, extend_hash)
+    let (mut values, mut next) = (Row::from_bytes(row).values(), 0);
+    columns.iter().fold(0, |hash, &column| {
+        if column < next {
+            (values, next) = (Row::from_bytes(row).values(), 0);
+        }
+        match values.nth(column - std::mem::replace(&mut next, column + 1)).expect("a column of the view") {
+            Value::Symbol(text) => extend_hash(hash, digest(text)),
+            Value::Number(number) => split_words(number).into_iter().fold(hash, extend_hash),
+        }
+    })
 }
