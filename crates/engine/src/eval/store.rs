@@ -37,9 +37,6 @@ use crate::{
 /// More than a row of a summary takes beside its words, and more than it takes in each index.
 const ENTRY_BYTES: usize = 96;
 
-/// A summary that is to count so many rows may make room for them at once.
-const SAMPLED_ROWS: usize = 256;
-
 /// A table's place in its store.
 pub type TableId = u32;
 
@@ -343,18 +340,7 @@ impl Summary {
             Uncounted::Changes => source.touched(),
             Uncounted::All | Uncounted::Old => &Vec::from_iter(source.ids()),
         };
-        let (sample, rest) = rows.split_at(if rows.len() < SAMPLED_ROWS { rows.len() } else { rows.len() / 8 });
-        let held = table.held();
-        self.count((source, sample, uncounted), table, symbols, meter, Accumulator::add)?;
-        // If nearly each row of a sample has made a new one, so will the others.
-        if 16 * (table.held() - held) > 15 * sample.len()
-            && (4 * rest.len() * table.row_bytes()) as i64 <= meter.headroom.bytes
-        {
-            let before = self.size(table);
-            table.reserve(rest.len());
-            meter.grow(self.size(table) - before)?;
-        }
-        self.count((source, rest, uncounted), table, symbols, meter, Accumulator::add)?;
+        self.count((source, rows, uncounted), table, symbols, meter, Accumulator::add)?;
         if self.heaps().is_some_and(Heaps::is_stale) {
             // This is amortized over the changes that made them stale, so it is not metered.
             let before = self.size(table);

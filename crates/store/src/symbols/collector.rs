@@ -76,7 +76,6 @@ impl SymbolCollector {
         tables: impl Iterator<Item = &'a Table>,
         held: impl Iterator<Item = &'a u32>,
     ) {
-        symbols.end_step();
         if !self.is_worthwhile(symbols, table_bytes) && !self.is_due && self.collection.is_none() {
             return;
         }

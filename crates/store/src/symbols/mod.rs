@@ -38,9 +38,6 @@ const TEXTS_PER_MISS: usize = 16;
 /// Fewer texts are not worth that, as the first two would each wait for the memory.
 const FINGER_TEXTS: usize = 64;
 
-/// New symbols are many if they are more than a batch, and more than all divided by this.
-const NEW_SHARE: usize = 16;
-
 /// Texts, and the words that stand for them.
 #[derive(Debug, Default)]
 pub struct Symbols {
@@ -49,10 +46,6 @@ pub struct Symbols {
     words: IdTable,
     /// By word, the [`digest`] of its text, if its owner wants those.
     digests: Option<Array<u32>>,
-    /// How many are new in this step. Once those are many, each has its hash here until the step ends, and any other word 0. The hash
-    /// table then grows again and again, and to hash a text takes two cache misses.
-    new: usize,
-    new_hashes: Array<u64>,
     temporary: HashSet<u32>,
     hasher: RandomState,
     text_bytes: usize,
@@ -197,11 +190,6 @@ impl Symbols {
         self.longest
     }
 
-    /// Frees what it keeps only for a step.
-    pub fn end_step(&mut self) {
-        (self.new, self.new_hashes) = Default::default();
-    }
-
     /// Frees every symbol that is not `in_use`. Takes time in proportion to [`Symbols::bound`].
     pub fn retain(&mut self, in_use: impl FnMut(u32) -> bool) {
         self.retain_among(0..self.ids.bound(), in_use);
@@ -227,20 +215,8 @@ impl Symbols {
 
     fn intern_hashed(&mut self, text: &[u8], hash: u64) -> u32 {
         self.find(text, hash).unwrap_or_else(|| {
-            self.words.make_room(1, |words: &[u32]| {
-                let mut known =
-                    Buffer::from_iter(words.iter().map(|&it| *self.new_hashes.get(it as usize).unwrap_or(&0)));
-                let others = Buffer::from_iter(words.iter().zip(&*known).filter(|it| *it.1 == 0).map(|it| *it.0));
-                let hashed = hashes(&self.texts, &self.hasher, &others);
-                known.iter_mut().filter(|hash| **hash == 0).zip(&*hashed).for_each(|(hash, &own)| *hash = own);
-                known
-            });
+            self.words.make_room(1, |words: &[u32]| hashes(&self.texts, &self.hasher, words));
             let word = self.ids.take();
-            self.new += 1;
-            if !self.new_hashes.is_empty() || self.new > BATCH_TEXTS.max(self.words.len() / NEW_SHARE) {
-                self.new_hashes.grow(word as usize + 1);
-                self.new_hashes[word as usize] = hash;
-            }
             self.texts.set(word, text);
             if let Some(digests) = &mut self.digests {
                 digests.grow(word as usize + 1);
@@ -258,7 +234,7 @@ impl Symbols {
     }
 
     fn free(&mut self, word: u32, hash: u64) {
-        (self.text_bytes, self.new) = (self.text_bytes - self.text(word).len(), self.new.saturating_sub(1));
+        self.text_bytes -= self.text(word).len();
         self.words.writer().remove(hash, word);
         self.texts.free(word);
         self.ids.free(word);

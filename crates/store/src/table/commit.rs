@@ -42,8 +42,6 @@ impl Table {
         if self.bound() as usize > most_records {
             self.move_last(copies);
         }
-        // Room may have been made for rows that did not come.
-        self.records.words.truncate(self.ids.bound() as usize * stride);
         self.committed = self.present;
         clear(&mut touched);
         self.touched = touched;
