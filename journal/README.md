@@ -76,6 +76,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Storms: overlap the hops, and spread the reading](storms.md)
 - [Wide storms: one queue of turns, and who gets the cores](wide-storms.md)
 - [Guards read their views in place](views-in-place.md)
+- [What is left of the engine's time in a storm](engine-in-storms.md)
 - [An interval index reads its small groups](small-groups-of-intervals.md)
 - [Standby copies wait for an idle host](deferring-standbys.md)
 - [A tenant stages large views ahead of the others](staging-ahead.md)

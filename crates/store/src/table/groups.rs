@@ -133,14 +133,14 @@ impl Groups {
         heads.iter().map(group).collect()
     }
 
-    /// Adds rows, whose ids are below the `bound`, each at the end of its group.
-    pub(super) fn add(&mut self, key: impl Key, rows: Rows, ids: &[RowId], bound: RowId) {
+    /// Adds rows, whose ids are below the `bound`, each at the end of its group. Returns the most rows for which it has made room in one.
+    pub(super) fn add(&mut self, key: impl Key, rows: Rows, ids: &[RowId], bound: RowId) -> usize {
         self.links.grow(bound as usize);
         let (keys, hasher) = (key.keys(rows, ids), Hasher::get());
         // A key that is not found here is searched for again below, as an earlier row may have brought it.
         let heads = if ids.len() == 1 { Buffer::of(NONE) } else { self.find_heads(key, rows, (&keys, ids.len())) };
         self.prefetch_lists(&heads);
-        let mut at = 0;
+        let (mut at, mut most) = (0, 0);
         while at < ids.len() {
             let (words, mut head) = (key.nth(&keys, at), heads[at]);
             let end = (at + 1..ids.len()).find(|&next| !key.are_same(key.nth(&keys, next), words)).unwrap_or(ids.len());
@@ -154,10 +154,11 @@ impl Groups {
                 }
             }
             if at < end {
-                self.append(head, &ids[at..end]);
+                most = most.max(self.append(head, &ids[at..end]));
             }
             at = end + self.append_while_there_is_room(&heads[end..], &ids[end..]);
         }
+        most
     }
 
     /// Appends rows to the lists of their heads, until one has no list or that is full. Returns how many it has taken.
@@ -243,8 +244,9 @@ impl Groups {
         &self.pages[number / PAGE_LISTS][number % PAGE_LISTS]
     }
 
+    /// Returns for how many rows the list then has room.
     #[inline]
-    fn append(&mut self, head: RowId, ids: &[RowId]) {
+    fn append(&mut self, head: RowId, ids: &[RowId]) -> usize {
         let links = &mut *self.links;
         if links[head as usize] == ALONE {
             if (self.lists as usize).is_multiple_of(PAGE_LISTS) {
@@ -266,6 +268,7 @@ impl Groups {
             list.push(id);
         }
         self.spilled += spilled(length + ids.len()) - spilled(length);
+        list.capacity()
     }
 
     /// Takes the row at a place out of a list. Returns the head of the rest.

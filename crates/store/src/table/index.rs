@@ -4,7 +4,7 @@ use super::{
     NONE, Table, clear,
     groups::{Group, Groups},
     hash::RowId,
-    interval::{IntervalColumns, IntervalIndex},
+    interval::{IntervalColumns, IntervalIndex, SMALL_ROWS},
     record::{OMITTED, Records},
     search::{Keys, Places, with_key},
     typical_slot_bytes,
@@ -56,7 +56,7 @@ impl Index {
     pub fn add(&mut self, records: &Records, ids: &[RowId], bound: RowId) {
         match self {
             Index::Hash(offsets, groups) => with_key!(places(records, offsets), ids.len(), key => {
-                ids.chunks(BATCH_ROWS).for_each(|ids| groups.add(key, records.rows(), ids, bound));
+                ids.chunks(BATCH_ROWS).for_each(|ids| _ = groups.add(key, records.rows(), ids, bound));
             }),
             Index::Interval(interval) => interval.add(records, ids, bound),
             Index::Dropped => {}
@@ -162,6 +162,12 @@ impl Table {
     ) -> usize {
         let Index::Interval(interval) = &self.indexes[index as usize] else { unreachable!("an interval index") };
         interval.search(&self.records, key, [low, high], found)
+    }
+
+    /// Asks for the memory that such a search will read, if its group is small.
+    pub fn prefetch_interval(&self, index: IndexId, group: &Group) {
+        let members = self.groups(index).members(group);
+        members.iter().take_while(|_| members.len() <= SMALL_ROWS).for_each(|&id| self.records.rows().prefetch(id));
     }
 
     /// The groups of an index.

@@ -32,7 +32,7 @@ const NO_START: u32 = u64::BITS / SCALE_BITS + 1;
 /// About what an entry takes in a B-tree.
 const ENTRY_BYTES: usize = 40;
 /// To read so many rows takes about as long as a search of the B-tree. A larger group is sorted, until it is down to half of this.
-const SMALL_ROWS: usize = 64;
+pub(super) const SMALL_ROWS: usize = 64;
 
 /// Where the first and the last number of its span are in a row.
 pub type IntervalColumns = [u32; 2];
@@ -49,12 +49,14 @@ pub(super) struct IntervalIndex {
     /// How many rows each scale has, sorted or not. So the work of a search does not depend on the past.
     scales: [u32; NO_START as usize + 1],
     rows: usize,
+    /// No group has ever had more rows.
+    most: usize,
 }
 
 impl IntervalIndex {
     pub fn new(key: &[u32], ends: IntervalColumns) -> IntervalIndex {
-        let ((groups, sorted, entries, rows), scales) = (Default::default(), [0; _]);
-        IntervalIndex { key: key.into(), ends, groups, sorted, entries, scales, rows }
+        let ((groups, sorted, entries, rows, most), scales) = (Default::default(), [0; _]);
+        IntervalIndex { key: key.into(), ends, groups, sorted, entries, scales, rows, most }
     }
 
     /// As if all rows were sorted, since which are depends on its past.
@@ -79,7 +81,8 @@ impl IntervalIndex {
             return ids.iter().for_each(|&id| self.sort(records, id));
         }
         for ids in ids.chunks(BATCH_ROWS) {
-            with_key!(places(records, &self.key), ids.len(), key => self.groups.add(key, records.rows(), ids, bound));
+            let most = with_key!(places(records, &self.key), ids.len(), key => self.groups.add(key, records.rows(), ids, bound));
+            self.most = self.most.max(most);
             for (id, group, size) in self.in_larger_groups(records, ids) {
                 let key = self.key_of(records, id);
                 if self.sorted.contains(&key) {
@@ -114,6 +117,9 @@ impl IntervalIndex {
 
     /// Those of some rows whose group may be sorted, each with that and its size.
     fn in_larger_groups(&self, records: &Records, ids: &[RowId]) -> Vec<(RowId, Group, usize)> {
+        if self.most <= SMALL_ROWS {
+            return Vec::new();
+        }
         let groups = self.groups_of(records, ids);
         let sizes = self.groups.sizes(&groups);
         let all = ids.iter().zip(&*groups).zip(&*sizes).map(|((&id, &group), &size)| (id, group, size as usize));

@@ -29,6 +29,9 @@ use crate::{
 const SAMPLE_SHARE: usize = 16;
 const RESERVED_SHARE: usize = 4;
 
+/// For which later binding the rows of an interval index are asked for.
+const INTERVALS_AHEAD: usize = 4;
+
 /// What a `Scan` step would read, for each binding or for all alike.
 #[derive(Clone)]
 pub(super) struct Opened {
@@ -214,6 +217,7 @@ impl Join<'_, '_> {
         key.iter().for_each(|&register| frame.load(register));
         if groups.is_empty() {
             groups = if key.is_empty() { Buffer::of(Group::EMPTY) } else { table.find_groups(index, &frame.read(key)) };
+            table.groups(index).sizes(&groups);
         }
         ends.iter().for_each(|&register| frame.load_number(register));
         let is_done = |rows: &[RowId], next| rows.is_empty() && next == frame.bindings();
@@ -221,6 +225,7 @@ impl Join<'_, '_> {
             if rows.is_empty() {
                 let key = key.iter().map(|&register| word_at(frame.column(register), next));
                 let (group, ends) = (&groups[next.min(groups.len() - 1)], ends.map(|end| frame.numbers(end).get(next)));
+                groups.get(next + INTERVALS_AHEAD).inspect(|later| table.prefetch_interval(index, later));
                 runs += table.search_interval(index, (key, group), ends, &mut rows);
                 next += 1;
             }
