@@ -10,13 +10,13 @@ So a turn costs about what it touches for the first time. No short path would ha
 - **Programs sleep.** A program without rows was woken every 30 ms, so that it could tell a quiet input from a dead one. But its relay sees all its inputs advance. While they do so at least every 30 ms, the relay now wakes
   it only every 120 ms, and at once when they stall. If the relay itself stalls, the evaluator notices as before. It unmutes its publishers, which wakes them, and they find theirs silent too.
 - **A log server passes over the sources that rest,** between one tick or cut and the next. It had walked all replicas several times in each turn.
-- **Reports go through shared memory,** and wake no log server unless they are expedited. Each was three `send`s, and a wake-up and a `recv` at each of three servers. It is also encoded once, not thrice.
-  That costs each node three more open files.
-- The process's `statm` stays open, and a lineage answers for its last branch without following a pointer.
+- A report is encoded once, not thrice. The process's `statm` stays open, and a lineage answers for its last branch without following a pointer.
 
 ## What went wrong
 - **The first sleep made failover 15 ms slower.** The notice of a stall carried the last progress, and the reader counted silence from then. It now counts from the stall.
   In `a_node_that_sleeps_leaves_a_paused_input_as_soon_as_one_that_does_not`, the mean of 20 runs is 131 ms without sleep, 146 with the first version, and 125 now.
+- **Reports through shared memory,** without waking the log servers, were in a78bec76 and went again before they were timed. A channel's handles go with the first byte that the server sends, and a follower of the cut log
+  sends none. So it kept a file open for each node, beyond what `up` asks for: 2,161 with 200 programs, for 1,749. The reports to it still took the socket. It needs a greeting in the handshake first.
 - **A sleep without end** was dropped on paper. A sleeper's stream stands still, so its answers to probes and its reports grow old, and a reader would never return to it. For the same reason standbys do not sleep through a batch.
 - **Link-time optimisation** of the whole binary had not finished after seven minutes on 32 cores, and was not timed.
 

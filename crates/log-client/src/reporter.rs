@@ -1,7 +1,6 @@
 //! Sends a node's [`Report`] to the cut log, about once a second.
 //!
-//! Reports go to all three replicas, so that a new leader knows as much as the old one did. One that is not expedited wakes none
-//! of them on the same host, and waits for a replica's next turn.
+//! Reports go to all three replicas, so that a new leader knows as much as the old one did.
 
 use cutwater_protocol::report::{INTERVAL, Report};
 use cutwater_runtime::{Event, Instant, Io, Link, ReconnectingLink, Service, encode};
@@ -63,7 +62,6 @@ impl Reporter {
     /// Sends a report if one is due, and only then calls `report`. Says when to be polled again.
     pub fn poll(&mut self, io: &mut dyn Io, report: impl FnOnce() -> Report) -> Instant {
         if io.now() >= self.due {
-            let is_expedited = self.due == Instant::START;
             let percent = if self.has_jitter { 90 + io.random() % 21 } else { 100 };
             self.due = io.now() + INTERVAL * percent as u32 / 100;
             let report = Report {
@@ -78,7 +76,6 @@ impl Reporter {
             for replica in &mut self.replicas {
                 replica.dial(io);
                 if let Some(link) = replica.link().filter(|&link| io.unsent(link) < UNSENT_BYTES) {
-                    io.set_quiet(link, !is_expedited);
                     io.send_bytes(link, &report);
                 }
             }

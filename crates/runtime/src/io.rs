@@ -164,7 +164,7 @@ pub trait Transport {
     /// Other events may be deferred for a little while, which saves wake-ups.
     fn defer_until_readable(&mut self, _link: Link) {}
 
-    /// A hint: whether what is sent on a link need not wake the peer, as something else is sure to.
+    /// A hint for a link that the peer dialed: whether what is sent on it need not wake the peer, as another node is sure to.
     fn set_quiet(&mut self, _link: Link, _is_quiet: bool) {}
 }
 

@@ -316,9 +316,9 @@ fn check_claim(credentials: &Credentials, service: Option<Service>, theirs: Opti
     Ok(())
 }
 
-/// Whether a dialer sends something for every cut or write, or is one of hundreds that each do so every second.
+/// Whether a dialer sends something for every cut or write.
 fn is_busy_both_ways(service: Service) -> bool {
-    matches!(service, Service::Relay | Service::Replication | Service::Log | Service::Report)
+    matches!(service, Service::Relay | Service::Replication | Service::Log)
 }
 
 fn protection(socket: &dyn Socket) -> Protection {
