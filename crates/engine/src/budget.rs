@@ -24,6 +24,15 @@ const INDEX_WORK: usize = 4;
 pub(crate) const COUNTED_INDEXES: usize = 8;
 /// The work between two questions to a [`Watchdog`].
 const CHECKPOINT_WORK: i64 = 1 << 14;
+/// A step is long from this much work on: some milliseconds.
+const LONG_WORK: i64 = 1 << 19;
+
+scoped_tls_hkt::scoped_thread_local!(static mut PULSE: for<'a> &'a mut (dyn FnMut() + 'a));
+
+/// Runs a task. While a program's step in it proves long, `pulse` is called every millisecond or so, as such a step cannot be interrupted.
+pub fn with_pulse<T>(pulse: &mut dyn FnMut(), task: impl FnOnce() -> T) -> T {
+    PULSE.set(pulse, task)
+}
 /// How many indexes one view may have. Without interval indexes, five columns can need no more.
 pub const MAX_INDEXES: usize = 30;
 /// The longest row of an answer, which goes in one piece to a gateway, and perhaps to the registry. Any row that was
@@ -222,6 +231,9 @@ impl Meter {
             return Err(Limit::Work);
         }
         self.checkpoint = (self.work - CHECKPOINT_WORK).max(0);
+        if self.watchdog.as_ref().is_some_and(|it| it.work - self.work >= LONG_WORK) && PULSE.is_set() {
+            PULSE.with(|pulse| pulse());
+        }
         Ok(())
     }
 

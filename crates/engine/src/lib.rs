@@ -27,7 +27,7 @@ use cutwater_rows::Changes;
 use serde::{Deserialize, Serialize};
 
 pub use crate::{
-    budget::{Budget, OverBudget},
+    budget::{Budget, OverBudget, with_pulse},
     division::{Division, Share},
     eval::sampler::Turn,
     planner::explain,

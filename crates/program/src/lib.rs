@@ -7,7 +7,8 @@
 //! it is still coming, and its result is sent while the rest is still being made. So the hops of a storm overlap.
 //! What the evaluator cannot take yet waits in [`staging`].
 //!
-//! A standby copy defers large cuts while its host is busy, and evaluates them at a low priority, unless a first copy reads it.
+//! A standby copy defers its cuts while its host is busy with a storm, and evaluates large ones at a low priority, unless a first copy reads it.
+//! Either copy tells its readers while large work holds it up, so that they stay.
 //!
 //! A copy may be several workers. Each is a node like this, with its own [`Share`] of the program, and knows nothing of the others.
 //!
@@ -300,11 +301,14 @@ impl ProgramNode {
         self.apply_limits();
         let (is_full, admissible) = (!self.runner.has_room(), self.admissible());
         // A copy that is still loading stands in for nobody yet, so it does not wait.
-        let may_defer = self.cut.is_some() && self.runner.has_large_step() && !self.is_awaited();
-        let deferred = if may_defer { self.deferral.defer(io) } else { None };
+        let deferred = match self.cut.filter(|_| !self.is_awaited()) {
+            Some(_) if self.runner.has_large_step() => self.deferral.defer(io),
+            Some(_) if self.runner.next_cut().is_some() => self.deferral.rest(io),
+            _ => None,
+        };
         let is_before_gap = |runner: &Staging| gap.is_none_or(|gap| runner.next_cut().is_some_and(|next| next < gap));
         let deadline = match deferred {
-            None if is_before_gap(&self.runner) && self.awaited_permit().is_none() => self.runner.run(io)?,
+            None if is_before_gap(&self.runner) && self.awaited_permit().is_none() => self.run(io)?,
             _ => deferred.unwrap_or(Instant::NEVER),
         };
         self.follow_lineage()?;
@@ -318,7 +322,24 @@ impl ProgramNode {
         let has_made_room = is_full && self.runner.has_room() || self.admissible() != admissible;
         let can_write = self.runner.has_output() && self.awaited_permit().is_none();
         let deadline = if can_write || has_made_room { Instant::START } else { deadline };
+        let deadline = deadline.min(self.tell_busy(io, deferred.is_some()));
         Ok(Pending { is_behind: is_full || has_made_room || self.runner.next_cut().is_some(), deadline })
+    }
+
+    /// Lets the runner work. It may hold this thread for long, and the readers then hear of that meanwhile.
+    fn run(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
+        let ProgramNode { runner, outlet, deferral, span, .. } = self;
+        runner.run(io, &mut |io| {
+            deferral.claim(io, !span.is_staged);
+            outlet.tell_busy(io);
+            io.flush();
+        })
+    }
+
+    /// Tells its readers if large work holds it up: its own, that of others for which it rests, or an input's. Returns when to do so again.
+    fn tell_busy(&mut self, io: &mut dyn Io, is_deferred: bool) -> Instant {
+        let is_busy = self.cut.is_some() && (is_deferred || self.runner.is_busy() || self.inlet.is_held_up(io.now()));
+        if is_busy { self.outlet.tell_busy(io) } else { Instant::NEVER }
     }
 
     /// The first cut whose result has yet to be written, if that is known.
@@ -538,14 +559,18 @@ impl Role for ProgramNode {
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         if let Some(end) = self.end_of_span() {
-            return self.serve_only(io, end);
+            return Ok(self.serve_only(io, end)?.min(self.deferral.claim(io, false)));
+        }
+        if self.setup.kind.is_standby() && !self.deferral.is_unread_standby() {
+            self.set_priority(io);
         }
         let Pending { is_behind, deadline } = match self.state {
             State::Evaluating { .. } => self.evaluate(io)?,
             State::Failed { .. } => self.await_gap(io)?,
             State::InGap(_) => self.pass_gap(io)?,
         };
-        let deadline = deadline.min(self.try_tenants(io)?);
+        let has_large_work = self.cut.is_some() && !self.span.is_staged && self.runner.is_busy();
+        let deadline = deadline.min(self.try_tenants(io)?).min(self.deferral.claim(io, has_large_work));
         let heavy_cut = self.awaited_permit();
         if std::mem::replace(&mut self.heavy_cut, heavy_cut) != heavy_cut && heavy_cut.is_some() {
             self.reporter.expedite();

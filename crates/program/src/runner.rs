@@ -8,7 +8,7 @@
 
 use std::collections::VecDeque;
 
-use cutwater_engine::{DeltaRules, Evaluator, Exhausted, Part, Patience, Share, StepCost, WorkLimit};
+use cutwater_engine::{DeltaRules, Evaluator, Exhausted, Part, Patience, Share, StepCost, WorkLimit, with_pulse};
 use cutwater_plan::{RelationId, preserved::Preserved, profile::Profile};
 use cutwater_protocol::Cut;
 use cutwater_rows::Changes;
@@ -58,6 +58,9 @@ pub(crate) struct Runner {
     profile: Profile,
 }
 
+/// What is called now and then while a small input proves to be long work, and holds the node's thread.
+pub(crate) type Pulse<'a> = &'a mut dyn FnMut(&mut dyn Io);
+
 /// The evaluator as it comes back from another thread, with what it has made.
 type Returned = (Box<DeltaRules>, Vec<Output>);
 
@@ -87,7 +90,7 @@ impl Runner {
     }
 
     /// Runs the evaluator, unless it is running already, has nothing to do, or its output is full.
-    fn step(&mut self, io: &mut dyn Io) {
+    fn step(&mut self, io: &mut dyn Io, pulse: Pulse) {
         if let Some((evaluator, outputs)) = self.worker.as_mut().and_then(Job::finished) {
             self.worker = None;
             self.take_back(evaluator, outputs);
@@ -118,7 +121,7 @@ impl Runner {
             return;
         }
         push_input(input, &mut *evaluator);
-        let parts = pull(&mut evaluator, unfinished, step_bytes);
+        let parts = with_pulse(&mut || pulse(io), || pull(&mut evaluator, unfinished, step_bytes));
         self.take_back(evaluator, parts.into_iter().map(Output::from));
     }
 
@@ -174,8 +177,8 @@ impl Runner {
     }
 
     /// Does some of its work, and says when to call it again if nothing else happens.
-    pub(crate) fn run(&mut self, io: &mut dyn Io) -> Instant {
-        self.step(io);
+    pub(crate) fn run(&mut self, io: &mut dyn Io, pulse: Pulse) -> Instant {
+        self.step(io, pulse);
         if self.evaluator.is_some() && self.has_work() { Instant::START } else { Instant::NEVER }
     }
 
@@ -231,6 +234,11 @@ impl Runner {
     /// Whether it is in a large step, or has one before it.
     pub(crate) fn has_large_step(&self) -> bool {
         self.has_work() && self.is_large()
+    }
+
+    /// The same, or else it counts the first rows of a large cut.
+    pub(crate) fn is_busy(&self) -> bool {
+        self.has_large_step() || self.worker.is_some()
     }
 
     /// Whether it waits for no other thread, so that only its inputs need wake the node.

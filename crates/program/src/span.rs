@@ -19,7 +19,7 @@ impl ProgramNode {
     /// Nobody waits for a staged version, nor for a standby that no first copy reads.
     pub(crate) fn set_priority(&mut self, io: &mut dyn Io) {
         let is_standby = self.setup.kind.is_standby();
-        let is_unread = is_standby && self.outlet.has_only_standby_readers();
+        let is_unread = is_standby && !self.outlet.is_read(io.now());
         self.deferral.set_unread_standby(io, is_unread);
         if is_standby {
             self.inlet.set_read(io.now(), !is_unread);

@@ -20,7 +20,7 @@ use cutwater_runtime::{Disk, Fatal, File, Instant, Io, decode_positional, kib, m
 use cutwater_stream::{Arrival, Delta, Payload};
 use foldhash::quality::FixedState;
 
-use crate::runner::Runner;
+use crate::runner::{Pulse, Runner};
 
 /// Rows go to the disk once they take the program's memory divided by this, or as much as these bounds allow.
 const MEMORY_SHARE: u64 = 8;
@@ -215,12 +215,12 @@ impl Staging {
         }
     }
 
-    pub(crate) fn run(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
+    pub(crate) fn run(&mut self, io: &mut dyn Io, pulse: Pulse) -> Result<Instant, Fatal> {
         let was_whole = self.whole.is_some();
         if was_whole || self.held_bytes >= self.limit {
             self.move_rows(&*io.disk())?;
         }
-        let deadline = self.inner.run(io).min(self.release_memory(io));
+        let deadline = self.inner.run(io, pulse).min(self.release_memory(io));
         Ok(if was_whole && self.inner.has_room() { Instant::START } else { deadline })
     }
 

@@ -76,7 +76,7 @@ impl Trial {
             }
         }
         let is_full = !self.runner.has_room();
-        let deadline = deadline.min(self.runner.run(io)?);
+        let deadline = deadline.min(self.runner.run(io, &mut |_| {})?);
         let deadline = if is_full && self.runner.has_room() { Instant::START } else { deadline };
         while let Some((cut, part)) = self.runner.pop() {
             if let Output::End(_) = part {

@@ -153,7 +153,7 @@ pub enum Reply {
     Ended(WatchId, EndReason),
     /// How far all watches have come that were accepted before this, and had not ended.
     Watermark(Watermark),
-    /// The epoch and the `tenants` that a heartbeat would have.
+    /// The epoch, and the last cut that every stream and every tenant has reached.
     Probed(Option<(Epoch, Cut)>),
     /// Between events: the watch has had all that comes before an open gap, which begins at this cut. If it is
     /// partial, one of its queries may be why it waits all the same: that one's index, and what is to be said of it.

@@ -323,11 +323,8 @@ impl QueryEvaluator {
         Ok(())
     }
 
-    fn advance(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
-        self.deferral.set_unread_standby(io, self.is_standby && self.watches.len() == 0);
-        if self.is_standby {
-            self.inputs.set_read(io.now(), self.watches.len() > 0);
-        }
+    /// Ingests a round if one is due, and runs tenants. Returns by when to look for finished tasks.
+    fn work(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         if self.tenants.is_between_rounds() {
             while let Some(events) = self.inputs.ingest(io, self.tenants.applied())? {
                 events.into_iter().for_each(|event| self.tenants.apply(event));
@@ -335,7 +332,18 @@ impl QueryEvaluator {
             }
             self.tenants.raise_floor(self.inputs.floor(), || self.watches.unsent());
         }
-        let collection = self.tenants.poll(io, &mut self.deferral)?;
+        Ok(self.tenants.poll(io, &mut self.deferral)?)
+    }
+
+    fn advance(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
+        self.deferral.set_unread_standby(io, self.is_standby && self.watches.len() == 0);
+        if self.is_standby {
+            self.inputs.set_read(io.now(), self.watches.len() > 0);
+        }
+        let has_started = self.startup == Startup::Done;
+        let rest = has_started.then(|| self.deferral.rest(io)).flatten().inspect(|_| self.tenants.rest());
+        let collection = rest.map_or_else(|| self.work(io), Ok)?;
+        let collection = collection.min(self.deferral.claim(io, has_started && self.tenants.is_busy()));
         self.dispatch_events(io)?;
         let mut deadline = self.inputs.poll(io).min(collection);
         if let Some(origin) = self.inputs.origin() {
@@ -345,7 +353,9 @@ impl QueryEvaluator {
         }
         for link in std::mem::take(&mut self.watches.probes) {
             let Heartbeat { epoch, tenants, .. } = self.heartbeat(io.now());
-            io.send_positional(link, &vec![Reply::Probed(epoch.zip(Some(tenants)))]);
+            // The tenants of a view that is held up may have a storm before them.
+            let reached = self.tenants.backlog.slowest().0.min(Some(tenants));
+            io.send_positional(link, &vec![Reply::Probed(epoch.zip(reached))]);
         }
         if io.now() >= self.next_heartbeat {
             self.next_heartbeat = io.now() + HEARTBEAT;
@@ -390,7 +400,8 @@ impl QueryEvaluator {
         }
         let is_spilling = self.tenants.spill(io)?;
         self.checkpoint.poll(io, &mut self.tenants, &self.registry_client)?;
-        let has_more = is_spilling || self.tenants.has_more() || self.inputs.has_more(self.tenants.applied());
+        let has_work = || self.tenants.has_more() || self.inputs.has_more(self.tenants.applied());
+        let has_more = is_spilling || rest.is_none() && has_work();
         let deadline = self.inputs.origin().map_or(deadline, |_| deadline.min(self.registry_client.next_due()));
         Ok(if has_more || self.archiver.has_more() {
             Instant::START

@@ -38,6 +38,7 @@ impl Reload {
             Fatal::FellBehind(reason) if io.now() >= self.not_before => {
                 tracing::warn!(reason, "has fallen behind its inputs, and loads again");
                 io.close_all();
+                io.claim_cores(false);
                 self.pending = Some((reason, io.now() + JOBS_TIMEOUT));
                 Ok(())
             }

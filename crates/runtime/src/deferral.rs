@@ -1,9 +1,12 @@
-//! Lets a standby copy that nobody reads defer large work while its host is busy.
+//! Lets a standby copy that nobody reads defer its work while its host is busy with a storm.
 //!
 //! A storm reaches both copies of a node at about the same time, and doubles the demand for cores just when tenants are
 //! waiting. A low priority helps little: hardware threads share a core whatever their priorities, and all share the
 //! memory. So the standby works only after a window in which a good part of the host's cores was idle. The windows have
 //! random lengths, or hundreds of standbys would find the host idle at the same moment, and fill it together.
+//!
+//! It always defers large work in that way. While a copy that is read has large work, and so *claims* the host's cores, it
+//! *rests*: it defers small work too, of which a wide storm has much.
 //!
 //! If a first copy has stalled, all that depends on it waits, the host falls idle, and the standby goes on. It also goes
 //! on as soon as somebody reads it, and after `MAX_DEFERRAL` whatever the host does, though an evaluator at first on one core.
@@ -23,12 +26,28 @@ const MAX_DEFERRAL: Range<Duration> = Duration::from_secs(2)..Duration::from_sec
 const MAX_THROTTLING: Duration = Duration::from_secs(8);
 /// A burst is over once there has been no large work for this long.
 const BURST_GAP: Duration = Duration::from_secs(1);
+/// A claim outlasts its work by this much, which bridges the way to the next hop.
+const CLAIM_LINGER: Duration = Duration::from_millis(60);
+/// Work that lasts longer is no storm, and claims nothing more.
+const MAX_CLAIM: Duration = MAX_DEFERRAL.end;
+/// A standby looks for claims at most this often.
+const CLAIM_CHECK: Duration = Duration::from_millis(50);
 
 /// Decides when one node does its large work.
 #[derive(Default)]
 pub struct Deferral {
     is_unread_standby: bool,
     burst: Option<Burst>,
+    claim: Option<Claim>,
+    /// When it last looked for the claims of others, and whether there were any.
+    seen_claims: Option<(Instant, bool)>,
+}
+
+struct Claim {
+    since: Instant,
+    /// `NEVER` while the work goes on.
+    until: Instant,
+    is_held: bool,
 }
 
 struct Burst {
@@ -47,6 +66,38 @@ impl Deferral {
     pub fn set_unread_standby(&mut self, io: &mut dyn Io, is_unread_standby: bool) {
         self.is_unread_standby = is_unread_standby;
         io.set_background(is_unread_standby);
+    }
+
+    /// Whether it has been said to be one.
+    pub fn is_unread_standby(&self) -> bool {
+        self.is_unread_standby
+    }
+
+    /// Claims the host's cores while the node has large work and is read. Returns when to be called again.
+    pub fn claim(&mut self, io: &mut dyn Io, has_large_work: bool) -> Instant {
+        let (now, is_needed) = (io.now(), has_large_work && !self.is_unread_standby);
+        if is_needed {
+            self.claim.get_or_insert(Claim { since: now, until: now, is_held: false });
+        }
+        let Some(claim) = &mut self.claim else { return Instant::NEVER };
+        claim.until = if is_needed { Instant::NEVER } else { claim.until.min(now + CLAIM_LINGER) };
+        let end = claim.until.min(claim.since + MAX_CLAIM);
+        if std::mem::replace(&mut claim.is_held, now < end) != (now < end) {
+            io.claim_cores(now < end);
+        }
+        self.claim.take_if(|claim| now >= claim.until);
+        if now < end { end } else { Instant::NEVER }
+    }
+
+    /// To be called before any work. Returns until when it has to wait, or `None` if it may go on.
+    pub fn rest(&mut self, io: &mut dyn Io) -> Option<Instant> {
+        if !self.is_unread_standby {
+            return None;
+        }
+        let recent = self.seen_claims.filter(|&(checked, _)| io.now() < checked + CLAIM_CHECK);
+        let (checked, are_claimed) =
+            *self.seen_claims.insert(recent.unwrap_or_else(|| (io.now(), io.are_cores_claimed())));
+        are_claimed.then(|| self.defer(io))?.map(|until| until.min(checked + CLAIM_CHECK))
     }
 
     /// Starts some jobs at a low priority, whether it is such a standby or not.
@@ -138,6 +189,36 @@ mod tests {
         }
         phases.dedup();
         phases
+    }
+
+    /// For how long a standby rests, while another node has large work for so long, and perhaps dies then.
+    fn rests_for(is_host_busy: bool, work: Duration, dies: bool) -> Duration {
+        let mut world = World::new(0);
+        let [first, standby] = ["first", "standby"].map(|name| world.add(name, |_| Ok(Deferral::default())));
+        world.set_host_busy(standby, is_host_busy);
+        world.with(standby, |deferral: &mut Deferral, io| deferral.set_unread_standby(io, true));
+        loop {
+            let has_work = world.now() < work;
+            if has_work || !dies {
+                world.with(first, |deferral: &mut Deferral, io| deferral.claim(io, has_work));
+            } else {
+                world.kill(first);
+            }
+            if world.with(standby, |deferral: &mut Deferral, io| deferral.rest(io)).is_none() {
+                return world.now();
+            }
+            world.run_for(Duration::from_millis(10));
+        }
+    }
+
+    #[test]
+    fn a_standby_rests_only_while_a_busy_hosts_cores_are_claimed_and_not_for_ever() {
+        let (second, step) = (Duration::from_secs(1), Duration::from_millis(10));
+        assert_eq!(rests_for(true, Duration::ZERO, false), Duration::ZERO);
+        assert!((second + CLAIM_LINGER..second + CLAIM_LINGER + CLAIM_CHECK).contains(&rests_for(true, second, false)));
+        assert!((second..=second + CLAIM_CHECK).contains(&rests_for(true, second, true)));
+        assert!(rests_for(false, second, false) <= WINDOW.end + step);
+        assert!((MAX_DEFERRAL.start..=MAX_DEFERRAL.end).contains(&rests_for(true, Duration::MAX, false)));
     }
 
     #[test]

@@ -119,7 +119,7 @@ pub trait Clock {
         Duration::ZERO
     }
 
-    /// For how long the host's cores have been idle, all added together, since some fixed time. `None` if that is unknown.
+    /// For how long the cores that the node may use have been idle, all added together, since some fixed time. `None` if that is unknown.
     fn host_idle_time(&self) -> Option<Duration> {
         None
     }
@@ -185,6 +185,14 @@ pub trait Storage {
 pub trait Jobs {
     /// How many cores the node's host lets it use.
     fn cores(&self) -> usize;
+
+    /// Tells the host's other nodes whether this one has large work that somebody waits for. A claim ends with its process.
+    fn claim_cores(&mut self, _is_claimed: bool) {}
+
+    /// Whether another node of the host has said so.
+    fn are_cores_claimed(&self) -> bool {
+        false
+    }
 
     /// A hint for the jobs that start from now on: whether they should leave the cores to other nodes, as nobody waits for them.
     fn set_background(&mut self, _is_background: bool) {}

@@ -14,6 +14,10 @@
 //! *unresponsive*: the others are probed often, and it has had its grace by the time one of them is ahead. So when a zone is
 //! lost, the timeouts of all hops run side by side, and not one after another.
 //!
+//! A storm is no failure. A copy with large work says that it is *busy*, as do all that wait for it, and it then has far longer to match
+//! another's lead. That lapses soon after the copy has stopped. Standbys may be resting by then, so a reader that cannot reach one copy
+//! of a program *wakes* the others.
+//!
 //! A copy that is always a little late is left too, once it has been late several times in a row. The follower returns
 //! to its preferred copy when that keeps up and answers in time, but waits twice as long whenever it has had to leave
 //! again.
@@ -40,7 +44,7 @@ use cutwater_topology::{GapScope, Publisher};
 
 use crate::{
     Extent, Input, Selection,
-    frame::{BATCH_WAIT, CREDIT_BYTES, Request},
+    frame::{BATCH_WAIT, BUSY_INTERVAL, CREDIT_BYTES, Request},
     rejoin::{Recent, Rejoin},
     relay::Route,
 };
@@ -58,6 +62,13 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(1);
 const INTERVAL_PARTS: u32 = 8;
 /// A standby stops batching once it has been read for this long. Readers that only avoid a stall have gone back by then.
 const READ_FOR_LONG: Duration = Duration::from_secs(1);
+/// A copy counts as busy for this long after it has said so.
+const BUSY_LASTS: Duration = BUSY_INTERVAL.saturating_mul(3);
+/// Its grace meanwhile: for a first copy's reader, and for a standby that nobody reads. That outlasts a deferral.
+const BUSY_GRACE: Duration = Duration::from_secs(1);
+const STANDBY_BUSY_GRACE: Duration = Duration::from_secs(8);
+/// Once a copy has been out of reach for this long, the others are woken.
+const WAKE_AFTER: Duration = Duration::from_millis(300);
 /// The other copies are probed this often even without silence, which finds a copy that sends but lags.
 const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 /// But only this often while fewer than so many cuts come in between. Probes would be most of an idle cluster's packets.
@@ -130,6 +141,8 @@ pub(crate) struct Follower {
     mean_interval: Duration,
     short_timeout_until: Instant,
     response_expected_until: Instant,
+    /// Until when the copy being read counts as busy.
+    busy_until: Instant,
     probed: Instant,
     /// The reader's frontier at the last probe, and at the one before. By the time of an answer it is often further.
     frontiers_at_probes: [Frontier; 2],
@@ -164,13 +177,15 @@ struct CopyLink {
     link: Option<Link>,
     /// When it was probed, if it has yet to answer.
     probed: Option<Instant>,
+    /// Since when it has not answered, on this link or earlier ones.
+    unanswered_since: Option<Instant>,
     /// Whether what comes on the link may still be of a subscription that has ended.
     is_unsubscribing: bool,
 }
 
 impl CopyLink {
     fn new(node: NodeId) -> CopyLink {
-        CopyLink { node, link: None, probed: None, is_unsubscribing: false }
+        CopyLink { node, link: None, probed: None, unanswered_since: None, is_unsubscribing: false }
     }
 }
 
@@ -211,6 +226,7 @@ impl Follower {
             mean_interval: Duration::ZERO,
             short_timeout_until: Instant::START,
             response_expected_until: Instant::START,
+            busy_until: Instant::START,
             probed: Instant::START,
             frontiers_at_probes: [None; 2],
             candidate: None,
@@ -289,6 +305,28 @@ impl Follower {
         self.last_frame = Instant::START + (now - Instant::START).saturating_sub(self.route.stalled_for());
     }
 
+    /// The copy being read has said that it is busy.
+    pub(crate) fn on_busy(&mut self, now: Instant) {
+        (self.busy_until, self.short_timeout_until) = (now + BUSY_LASTS + self.slack, Instant::START);
+        self.copies[self.current].unanswered_since.iter_mut().for_each(|since| *since = now);
+    }
+
+    /// Whether that copy is busy, and its cuts have stopped.
+    pub(crate) fn is_held_up(&self, now: Instant) -> bool {
+        now < self.busy_until && now - self.last_cut >= SHORT_TIMEOUT.grace
+    }
+
+    fn is_unread_standby(&self) -> bool {
+        self.is_of_standby && self.read_since.is_none()
+    }
+
+    /// Until when the copy being read may miss a lead, as it is busy. A standby that is read waits for no other, which may be resting.
+    fn excused_until(&self, candidate: &Candidate) -> Instant {
+        let grace = if self.is_of_standby { STANDBY_BUSY_GRACE } else { BUSY_GRACE };
+        let is_patient = self.current == 0 && (self.is_unread_standby() || !self.is_of_standby);
+        if is_patient { self.busy_until.min(candidate.due + grace) } else { Instant::START }
+    }
+
     /// Logs a change of copy once the new one has sent a cut, so that failed attempts leave no lines.
     pub(crate) fn log_failover(&mut self, cut: Cut) {
         if let Some(left) = self.sender.replace(self.current).filter(|&left| left != self.current) {
@@ -312,6 +350,7 @@ impl Follower {
     /// A copy has answered a probe.
     pub(crate) fn on_extent(&mut self, now: Instant, copy: usize, extent: Option<Extent>, frontier: Frontier) {
         let probed = self.copies[copy].probed.take();
+        self.copies[copy].unanswered_since = None;
         if let Survey::Waiting { answers, latest, .. } = &mut self.survey {
             *answers += 1;
             *latest = extent.map(|extent| (extent.epoch, extent.upper)).max(*latest);
@@ -364,9 +403,10 @@ impl Follower {
 
     /// The link to a copy has closed.
     pub(crate) fn on_closed(&mut self, now: Instant, copy: usize) {
-        self.copies[copy] = CopyLink::new(self.copies[copy].node);
+        let CopyLink { node, unanswered_since, .. } = self.copies[copy];
+        self.copies[copy] = CopyLink { unanswered_since, ..CopyLink::new(node) };
         if copy == self.current {
-            self.subscribed = false;
+            (self.subscribed, self.busy_until) = (false, Instant::START);
             self.route.end();
             self.current = (copy + 1) % self.copies.len();
             self.disconnects += 1;
@@ -407,7 +447,11 @@ impl Follower {
             return false;
         }
         let now = io.now();
-        let outcome = |candidate: &Candidate| candidate.lead.check(now, |&upper| usize::from(frontier < Some(upper)));
+        let is_excused = self.candidate.as_ref().is_some_and(|candidate| now < self.excused_until(candidate));
+        let outcome = |it: &Candidate| match it.lead.check(now, |&upper| usize::from(frontier < Some(upper))) {
+            Outcome::Missed(_) if is_excused => Outcome::Pending,
+            outcome => outcome,
+        };
         if let Some(candidate) = self.candidate.take_if(|candidate| outcome(candidate) != Outcome::Pending) {
             let still_sending = self.mid_cut.is_some_and(|last| self.is_recent(last, now));
             if outcome(&candidate) != Outcome::Matched && !still_sending && candidate.copy != self.current {
@@ -419,7 +463,7 @@ impl Follower {
                 self.failovers = self.failovers_at(frontier) + 1;
                 self.frontier_at_failover = frontier;
             } else {
-                self.is_late |= now > candidate.due && !still_sending;
+                self.is_late |= now > candidate.due && !still_sending && !is_excused;
             }
         }
         let standby = self.is_of_standby && self.read_since.is_none_or(|since| now - since < READ_FOR_LONG);
@@ -494,14 +538,31 @@ impl Follower {
             _ => SHORT_PROBE_INTERVAL,
         };
         let is_unprobed = self.copies[self.current].probed.is_none();
-        if now >= self.end_of_silence() && now < self.response_expected_until && is_unprobed {
+        let is_expected = now < self.response_expected_until.max(self.busy_until) && is_unprobed;
+        if now >= self.end_of_silence() && is_expected {
             self.probe(io, self.current);
         }
         if now >= self.next_probe(now).min(self.probed + interval) {
             self.probe_other_copies(io, frontier);
+            self.wake_standbys(io);
         }
         // Only silence needs a timer. The periodic probes can wait until a frame wakes the reader.
-        self.next_probe(now).min(self.candidate.as_ref().map_or(Instant::NEVER, |candidate| candidate.lead.deadline))
+        let deadline = |candidate: &Candidate| candidate.lead.deadline.max(self.excused_until(candidate));
+        let held_up = Some(self.last_cut + SHORT_TIMEOUT.grace).filter(|&at| now < at && at < self.busy_until);
+        self.candidate.iter().map(deadline).chain(held_up).fold(self.next_probe(now), Instant::min)
+    }
+
+    /// Wakes a program's copies, if somebody waits for cuts that have stopped, and one copy is out of reach.
+    fn wake_standbys(&self, io: &mut dyn Io) {
+        let is_long = |since: Instant| io.now() - since >= WAKE_AFTER + self.slack;
+        let waits =
+            matches!(self.publisher, Publisher::Program(_)) && !self.is_unread_standby() && is_long(self.last_cut);
+        if waits && self.copies.iter().filter_map(|copy| copy.unanswered_since).any(is_long) {
+            let answering = self.copies.iter().filter(|copy| copy.unanswered_since.is_none_or(|it| !is_long(it)));
+            Vec::from_iter(answering.filter_map(|copy| copy.link))
+                .into_iter()
+                .for_each(|link| io.send(link, &Request::Wake));
+        }
     }
 
     /// Begins the survey, or ends it if that is due.
@@ -530,7 +591,8 @@ impl Follower {
     /// From when the copy being read is unresponsive, unless it answers its probe.
     fn unresponsive_at(&self, now: Instant) -> Instant {
         let probed = self.copies[self.current].probed.filter(|_| now < self.response_expected_until);
-        probed.map_or(Instant::NEVER, |probed| probed.max(self.last_frame) + SHORT_TIMEOUT.grace + self.slack)
+        let overdue = |probed: Instant| probed.max(self.last_frame) + SHORT_TIMEOUT.grace + self.slack;
+        probed.map_or(Instant::NEVER, overdue).max(self.busy_until)
     }
 
     fn next_probe(&self, now: Instant) -> Instant {
@@ -560,6 +622,7 @@ impl Follower {
 
     fn probe(&mut self, io: &mut dyn Io, copy: usize) {
         self.copies[copy].probed = Some(io.now());
+        self.copies[copy].unanswered_since.get_or_insert(io.now());
         let link = self.link(io, copy);
         io.send(link, &Request::Probe(self.publisher));
     }
@@ -588,7 +651,7 @@ impl Follower {
     }
 
     fn on_ended(&mut self) {
-        self.subscribed = false;
+        (self.subscribed, self.busy_until) = (false, Instant::START);
         self.route.end();
         self.retry_at = Instant::START;
     }

@@ -19,6 +19,8 @@ pub(crate) const CHUNK_BYTES: usize = cutwater_runtime::kib(64);
 pub(crate) const CREDIT_BYTES: usize = cutwater_runtime::kib(512);
 /// The longest that a cut waits for the end of its batch.
 pub(crate) const BATCH_WAIT: Duration = Duration::from_millis(120);
+/// How often a publisher says that it is busy.
+pub(crate) const BUSY_INTERVAL: Duration = Duration::from_millis(150);
 /// What a frame counts for beyond its rows: about what it takes to hold one.
 const FRAME_BYTES: usize = 96;
 /// The relation that has a row, a *mark*, for each gap that its stream is in: a tenant's name, or the empty symbol for all.
@@ -51,6 +53,8 @@ pub(crate) enum Request {
     Mute(bool),
     /// End the subscription, and say so.
     Unsubscribe,
+    /// Another copy does not answer, so work as if this reader had subscribed.
+    Wake,
 }
 
 /// From a publisher.
@@ -73,6 +77,8 @@ pub(crate) enum Frame {
     Undo(Vec<Chunk>),
     /// The answer to [`Request::Unsubscribe`]. Nothing of that subscription follows.
     Unsubscribed,
+    /// The next cut is held up by large work, here or upstream. It is said again after each [`BUSY_INTERVAL`].
+    Busy,
 }
 
 impl Frame {
@@ -82,7 +88,12 @@ impl Frame {
             Frame::Rows(chunk) => chunk.weight(),
             Frame::Undo(chunks) => FRAME_BYTES + chunks.iter().map(Chunk::weight).sum::<usize>(),
             Frame::Progress { .. } => FRAME_BYTES,
-            Frame::Begin { .. } | Frame::Gone | Frame::Extent(_) | Frame::Lineage(..) | Frame::Unsubscribed => 0,
+            Frame::Begin { .. }
+            | Frame::Gone
+            | Frame::Extent(_)
+            | Frame::Lineage(..)
+            | Frame::Unsubscribed
+            | Frame::Busy => 0,
         }
     }
 }

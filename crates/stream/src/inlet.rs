@@ -293,6 +293,11 @@ impl Inlet {
         self.followers[input].publisher()
     }
 
+    /// Whether the next cut waits for an input that has said that it is busy.
+    pub fn is_held_up(&self, now: Instant) -> bool {
+        self.followers.iter().enumerate().any(|(input, it)| it.is_held_up(now) && self.multiplexer.waits_for(input))
+    }
+
     /// Whether a link is one of this inlet's. A node with several inlets asks each.
     pub fn owns(&self, link: Link) -> bool {
         self.find(link).is_some()
@@ -319,6 +324,10 @@ impl Inlet {
                 return Ok(());
             }
             _ if self.followers[input].is_unsubscribing(copy) => return Ok(()),
+            Frame::Busy => {
+                self.followers[input].on_busy(io.now());
+                return Ok(());
+            }
             Frame::Lineage(epoch, lineage) => {
                 if self.epoch == Some(epoch) {
                     self.check_against(epoch, &lineage)?;

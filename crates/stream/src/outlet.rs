@@ -15,7 +15,7 @@ use crate::{
     Selection, Stream,
     content::{Content, ReadBlock},
     files::{BLOCK_BYTES, relation_bits},
-    frame::{BATCH_WAIT, CREDIT_BYTES, Chunk, Frame, GAP, Request},
+    frame::{BATCH_WAIT, BUSY_INTERVAL, CREDIT_BYTES, Chunk, Frame, GAP, Request},
     relay::{Relayed, Report},
     snapshot::{SnapshotPart, SnapshotRead},
 };
@@ -30,6 +30,8 @@ const BATCHES_PER_TURN: usize = 8;
 const SLOW_READER_TIMEOUT: Duration = Duration::from_secs(10);
 /// The same for one that has yet to come from its snapshot to the end of the stream. It may be long at work on the snapshot, and would be again.
 const LOADING_READER_TIMEOUT: Duration = Duration::from_secs(300);
+/// A node counts as read for this long after it has been woken.
+const AWAKE_FOR: Duration = Duration::from_millis(600);
 
 /// The streams of one node, and their readers.
 #[derive(Default)]
@@ -42,6 +44,9 @@ pub struct Outlet {
     batch_end: Cut,
     /// What relays have yet to be told.
     reports: Vec<Report>,
+    /// When the readers were last told that the node is busy, and when one last woke it.
+    told_busy: Option<Instant>,
+    woken: Option<Instant>,
 }
 
 /// Readers are served in the order of these.
@@ -210,6 +215,7 @@ impl Outlet {
                 io.set_quiet(link, false);
                 io.send_positional(link, &Frame::Unsubscribed);
             }
+            Request::Wake => self.woken = Some(io.now()),
             Request::Probe(publisher) => {
                 let offer = self.offers.get(&publisher).filter(|offer| !offer.is_withheld);
                 io.send_positional(link, &Frame::Extent(offer.and_then(|offer| offer.stream.extent())));
@@ -242,9 +248,19 @@ impl Outlet {
         readers.all(|reader| !reader.in_batches && reader.relayed.as_ref().is_some_and(is_muted))
     }
 
-    /// Whether only standby copies have subscribed, if any.
-    pub fn has_only_standby_readers(&self) -> bool {
-        self.offers.values().flat_map(|offer| offer.readers.values()).all(|reader| reader.is_standby)
+    /// Whether any reader but a standby copy has subscribed, or waits to.
+    pub fn is_read(&self, now: Instant) -> bool {
+        self.woken.is_some_and(|woken| now < woken + AWAKE_FOR)
+            || self.offers.values().flat_map(|offer| offer.readers.values()).any(|reader| !reader.is_standby)
+    }
+
+    /// Tells the readers that large work holds the next cut up, unless it just has. Returns when to say so again.
+    pub fn tell_busy(&mut self, io: &mut dyn Io) -> Instant {
+        if let Some(due) = self.told_busy.map(|told| told + BUSY_INTERVAL).filter(|&due| io.now() < due) {
+            return due;
+        }
+        self.subscriptions.keys().for_each(|&link| io.send_positional(link, &Frame::Busy));
+        *self.told_busy.insert(io.now()) + BUSY_INTERVAL
     }
 
     /// Whether every reader has all that there is, and so needs nothing until there is more.

@@ -310,6 +310,16 @@ impl Tenants {
         Ok(self.pool.start(io, deferral))
     }
 
+    /// In place of a poll: no further task starts until the next.
+    pub(crate) fn rest(&self) {
+        self.pool.hold();
+    }
+
+    /// Whether it has large work.
+    pub(crate) fn is_busy(&self) -> bool {
+        self.pool.is_busy()
+    }
+
     /// Moves to the disk some of what does not fit in memory. Returns whether there is more to do at once.
     pub(crate) fn spill(&mut self, io: &mut dyn Io) -> io::Result<bool> {
         self.history.poll(io)?;

@@ -79,6 +79,8 @@ struct Worker {
     /// About when its present task began.
     since: Instant,
     is_critical: bool,
+    /// Whether the queue was large work when it began.
+    is_in_storm: bool,
     job: Job<()>,
 }
 
@@ -132,6 +134,16 @@ impl WorkerPool {
     /// How many of them wait for a worker.
     pub(crate) fn waiting(&self) -> usize {
         self.arrivals.len() + lock(&self.queue).tasks.len()
+    }
+
+    /// Whether its workers have large work.
+    pub(crate) fn is_busy(&self) -> bool {
+        self.workers.values().any(|worker| worker.is_in_storm)
+    }
+
+    /// Has the workers take no further task, until the next start.
+    pub(crate) fn hold(&self) {
+        lock(&self.queue).is_deferred = true;
     }
 
     /// Whether a light task would soon be taken.
@@ -214,7 +226,8 @@ impl WorkerPool {
         let (now, shared) = (io.now(), self.queue.clone());
         let mut queue = lock(&shared);
         self.arrivals.drain(..).for_each(|task| queue.push(task));
-        let deferred = if queue.total_cost >= DEFERRABLE_COST { deferral.defer(io) } else { None };
+        let is_large = queue.total_cost >= DEFERRABLE_COST;
+        let deferred = if is_large { deferral.defer(io) } else { None };
         queue.is_deferred = deferred.is_some();
         if let Some(deadline) = deferred {
             return deadline;
@@ -234,19 +247,19 @@ impl WorkerPool {
         firsts.extend(std::iter::from_fn(|| queue.pop()).take(wanted.min(room)).map(|task| (false, task)));
         drop(queue);
 
-        firsts.into_iter().for_each(|(is_critical, first)| self.start_worker(io, is_critical, first));
+        firsts.into_iter().for_each(|(is_critical, first)| self.start_worker(io, (is_critical, is_large), first));
         if self.needs_collection { now + COLLECTION_INTERVAL } else { Instant::NEVER }
     }
 
     /// A critical task's worker takes no other. Any other goes on until the queue is empty.
-    fn start_worker(&mut self, io: &mut dyn Io, is_critical: bool, first: Task) {
+    fn start_worker(&mut self, io: &mut dyn Io, (is_critical, is_in_storm): (bool, bool), first: Task) {
         let (worker, queue, sender) = (self.next_serial, self.queue.clone(), self.sender.clone());
         let work = move || {
             let others = std::iter::from_fn(|| if is_critical { None } else { lock(&queue).pop() });
             std::iter::once(first).chain(others).for_each(|task| run(task, Some(worker), &sender));
         };
         let job = Job::start(io, work);
-        self.workers.insert(worker, Worker { since: io.now(), is_critical, job });
+        self.workers.insert(worker, Worker { since: io.now(), is_critical, is_in_storm, job });
         self.next_serial += 1;
     }
 }

@@ -11,6 +11,7 @@
 mod affinity;
 mod boot_memory;
 mod connection;
+mod cores;
 mod datagrams;
 mod file_disk;
 mod folder;
@@ -36,8 +37,8 @@ use std::{
 };
 
 use self::{
-    affinity::Affinity, boot_memory::BootMemory, links::Links, rss::RssMonitor, schedstat::SchedulerStats,
-    thread_pool::ThreadPool,
+    affinity::Affinity, boot_memory::BootMemory, cores::Cores, links::Links, rss::RssMonitor,
+    schedstat::SchedulerStats, thread_pool::ThreadPool,
 };
 pub use self::{
     affinity::SmallProcesses,
@@ -98,8 +99,7 @@ pub struct Process {
     started: StdInstant,
     now: Instant,
     rss: RssMonitor,
-    /// How many it may use while it is not pinned.
-    cores: usize,
+    cores: Cores,
     affinity: Option<Affinity>,
     /// The role's hint for its next wait.
     awaited: Vec<Link>,
@@ -131,6 +131,7 @@ impl Process {
         let disk = Arc::new(FileDisk::for_role(&config.dir)?);
         let (incarnation, build) = (config.addresses.incarnation(config.me), config.build.clone());
         let dir = config.dir.clone();
+        let cores = Cores::new(&config.sockets);
         let (links, waker) = Links::new(config)?;
         let waker = Waker(Arc::new((waker, AtomicBool::new(false))));
         let random = fastrand::Rng::with_seed(getrandom::u64().map_err(io::Error::other)?);
@@ -149,7 +150,7 @@ impl Process {
             started: StdInstant::now(),
             now: Instant::START,
             rss: RssMonitor::default(),
-            cores: std::thread::available_parallelism().map_or(1, usize::from),
+            cores,
             affinity: None,
             awaited: Vec::new(),
             is_idle: false,
@@ -243,7 +244,7 @@ impl Clock for Process {
     }
 
     fn host_idle_time(&self) -> Option<Duration> {
-        schedstat::host_idle_time()
+        self.cores.idle_time()
     }
 }
 
@@ -322,7 +323,15 @@ impl Process {
 
 impl Jobs for Process {
     fn cores(&self) -> usize {
-        self.cores
+        self.cores.count
+    }
+
+    fn claim_cores(&mut self, is_claimed: bool) {
+        self.cores.claim(is_claimed);
+    }
+
+    fn are_cores_claimed(&self) -> bool {
+        self.cores.are_claimed()
     }
 
     fn set_background(&mut self, is_background: bool) {

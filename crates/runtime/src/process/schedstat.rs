@@ -1,4 +1,4 @@
-//! What Linux's scheduler has counted of a thread and of the host; see `Documentation/scheduler/sched-stats.rst`.
+//! What Linux's scheduler has counted of a thread and of its process; see `Documentation/scheduler/sched-stats.rst`.
 
 use std::{fs::File, os::unix::fs::FileExt, time::Duration};
 
@@ -27,10 +27,4 @@ impl SchedulerStats {
 /// For how long the threads of this process have run.
 pub(super) fn process_cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
-}
-
-/// The idle time of all cores together: the second number in `/proc/uptime`, which is far cheaper to read than `/proc/stat`.
-pub(super) fn host_idle_time() -> Option<Duration> {
-    let seconds = std::fs::read_to_string("/proc/uptime").ok()?.split_whitespace().nth(1)?.parse().ok()?;
-    Duration::try_from_secs_f64(seconds).ok()
 }

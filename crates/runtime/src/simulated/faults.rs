@@ -15,6 +15,7 @@ impl World {
         let node = &mut self.nodes[node.0];
         node.role = None;
         node.machine.deaths += 1;
+        self.scheduler.claims.remove(&node.machine.id);
         node.machine.addresses = AddressBook::default();
         node.machine.vouched = None;
         node.machine.inbox.clear();

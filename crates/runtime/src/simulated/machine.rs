@@ -251,6 +251,15 @@ impl Storage for SimulatedIo<'_> {
 }
 
 impl Jobs for SimulatedIo<'_> {
+    fn claim_cores(&mut self, is_claimed: bool) {
+        let (claims, id) = (&mut self.scheduler.claims, self.machine.id);
+        _ = if is_claimed { claims.insert(id) } else { claims.remove(&id) };
+    }
+
+    fn are_cores_claimed(&self) -> bool {
+        self.scheduler.claims.iter().any(|&other| other != self.machine.id)
+    }
+
     fn cores(&self) -> usize {
         CORES
     }

@@ -5,7 +5,12 @@
 //!
 //! `CUTWATER_SCHEDULE=N` gives every world other delays and timeouts, as a change to a protocol would. Each test must still pass.
 
-use std::{collections::BTreeMap, env, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    env,
+    ops::Range,
+    time::Duration,
+};
 
 use fastrand::Rng;
 
@@ -74,6 +79,8 @@ pub(super) struct Scheduler {
     pub(super) now: Duration,
     seed: u64,
     pub(super) latencies: Latencies,
+    /// The machines that have claimed cores. All share theirs.
+    pub(super) claims: BTreeSet<NodeId>,
     /// By time, and then in the order of scheduling.
     scheduled: BTreeMap<(u64, u64), Action>,
     next_sequence: u64,
@@ -86,6 +93,7 @@ impl Scheduler {
             now: Duration::ZERO,
             seed: seed ^ schedule << 32,
             latencies: Latencies::CALM,
+            claims: BTreeSet::new(),
             scheduled: BTreeMap::new(),
             next_sequence: 0,
         }

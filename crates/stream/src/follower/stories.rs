@@ -8,6 +8,7 @@
 //! close_gap COPY… cut=N insert=ROW…   it ends, and these are the rows
 //! compact COPY… cut=N                 the floor rises to this cut, and time passes until they have compacted
 //! kill, pause, resume, isolate COPY…
+//! busy COPY ms=N                      it says that it is busy, while so much time passes
 //! heal                                ends all isolation
 //! read, unread                        a first copy begins or ends to read the reader
 //! wait ms=N                           besides the 10 ms that pass after every command
@@ -123,7 +124,7 @@ impl Runner for Story {
     fn run(&mut self, command: &Command, _: &Context) -> Result<String, Box<dyn Error>> {
         let mut args = command.consume_args();
         let cut = Cut(args.take_key("cut").unwrap_or("0").parse()?);
-        let wait = args.take_key("ms").unwrap_or("0").parse::<u64>()?;
+        let mut wait = args.take_key("ms").unwrap_or("0").parse::<u64>()?;
         let mut rows = ChangesBuilder::default();
         while let Some((_, row)) = args.next_key() {
             rows.push_values(Sign::Insert, [row.into()]);
@@ -151,6 +152,13 @@ impl Runner for Story {
                     let extent = |world: &World| world.role::<Publishing>(copy).outlet.stream(STREAM).extent();
                     self.world.run_until(|world| extent(world).is_some_and(|extent| extent.since == cut));
                 }
+                "busy" => {
+                    let until = self.world.now() + Duration::from_millis(std::mem::take(&mut wait));
+                    while self.world.now() < until {
+                        self.world.with(copy, |copy: &mut Publishing, io| copy.outlet.tell_busy(io));
+                        self.world.run_for(Duration::from_millis(10));
+                    }
+                }
                 "kill" => self.world.kill(copy),
                 "isolate" => self.world.isolate(&[copy]),
                 "pause" => self.world.pause(copy),
@@ -175,6 +183,11 @@ fn tell(story: &str) {
 #[test]
 fn a_silent_copy_is_left_only_for_one_that_is_ahead_and_is_returned_to_when_it_keeps_up() {
     tell("silence");
+}
+
+#[test]
+fn a_busy_copy_is_waited_for_but_not_once_it_has_stopped_and_not_for_ever() {
+    tell("busy");
 }
 
 #[test]
