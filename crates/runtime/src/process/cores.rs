@@ -118,12 +118,12 @@ mod tests {
         if let Some(folder) = std::env::var_os(FOLDER) {
             return assert!(Cores::new(Path::new(&folder)).are_claimed());
         }
-        let (folder, test) = (tempfile::tempdir().unwrap(), std::thread::current());
+        let folder = tempfile::tempdir().unwrap();
         let cores = Cores::new(folder.path());
         for is_claimed in [false, true, false] {
             cores.claim(is_claimed);
             let mut other = Command::new(std::env::current_exe().unwrap());
-            other.args(["--exact", test.name().unwrap()]).env(FOLDER, folder.path());
+            other.arg("another_process_sees_a_claim_for_as_long_as_it_lasts").env(FOLDER, folder.path());
             assert_eq!(other.output().unwrap().status.success(), is_claimed);
         }
     }
