@@ -67,7 +67,8 @@ type Returned = (Box<DeltaRules>, Vec<Output>);
 impl Runner {
     pub(crate) fn new(share: &Share, tenants: &Preserved, limits: Limits, steps: Steps) -> Self {
         let (patience, evaluator) = (Patience::new(u64::MAX), DeltaRules::of_share(share, tenants, steps.parallelism));
-        let evaluator = Box::new(evaluator.on_idle_cores().with_work(WorkLimit::until(patience.clone())));
+        let evaluator = evaluator.on_idle_cores().grouping(&steps.tenant_columns);
+        let evaluator = Box::new(evaluator.with_work(WorkLimit::until(patience.clone())));
         Runner {
             steps,
             is_loading: true,

@@ -313,7 +313,21 @@ impl ChangesBuilder {
         key: impl Fn(usize, usize) -> K,
         value: impl Fn(usize, K) -> Value<'v>,
     ) -> usize {
-        chunk::push_chunk(self, (sign, rows, width), max_bytes, key, value)
+        chunk::push_chunk(self, (sign, rows, width), (MIN_ROWS, max_bytes), key, value)
+    }
+
+    /// The same for rows that stay together on their way. Fewer of those are worth a chunk.
+    #[inline]
+    pub fn push_group<'v, K: Copy + Eq + Hash>(
+        &mut self,
+        sign: Sign,
+        rows: Range<usize>,
+        width: usize,
+        max_bytes: usize,
+        key: impl Fn(usize, usize) -> K,
+        value: impl Fn(usize, K) -> Value<'v>,
+    ) -> usize {
+        chunk::push_chunk(self, (sign, rows, width), (chunk::MIN_GROUP_ROWS, max_bytes), key, value)
     }
 
     /// Adds every entry of another list.

@@ -260,6 +260,8 @@ pub struct Code {
     pub symbols: Vec<u32>,
     /// The table of the plan's errors, if it has one.
     pub errors: Option<TableId>,
+    /// For each of a program's relations, the column by which many of its changes are to be grouped, if any.
+    pub groups: Box<[Option<usize>]>,
     /// The most bindings of a batch. They are fewer if its joins have very many registers.
     pub batch_rows: usize,
     /// How much of it, and of its empty tables, counts against no quota.
@@ -290,6 +292,7 @@ impl Code {
             symbols,
             origins: _,
             errors: _,
+            groups: _,
             batch_rows: _,
             uncharged_bytes: _,
         } = self;

@@ -22,12 +22,12 @@ use cutwater_plan::{
     preserved::{Analysis, Prefilters, Preserved},
     profile::Profile,
 };
-use cutwater_rows::{Changes, ChangesBuilder, Chunk, STREAM_CHUNK_BYTES};
+use cutwater_rows::{Changes, ChangesBuilder, Chunk};
 use cutwater_store::{
     parallel::{BULK_MORSELS, Parallelism, parallel_map},
     symbols::{Symbols, collector::SymbolCollector},
     table::{
-        self, Table,
+        self, Table, clusters,
         codec::{self, PIECE_BYTES},
         hash::RowId,
     },
@@ -220,6 +220,12 @@ impl DeltaRules {
         self
     }
 
+    /// The same evaluator. In a large result, it groups the rows of each relation by the column given for that, which is of symbols.
+    pub fn grouping(mut self, columns: &[Option<usize>]) -> DeltaRules {
+        self.derived.code.groups = columns.into();
+        self
+    }
+
     /// All the work that its rules have done, in the units of a tenant's budget.
     pub fn work(&self) -> u64 {
         self.work
@@ -370,10 +376,19 @@ impl DeltaRules {
         };
         let rows =
             if let Cow::Owned(rows) = self.derived.store.tables[output.0].changed(change) { Some(rows) } else { None };
+        let rows = self.grouped(*output, rows.as_deref()).or(rows);
         let all = rows.as_ref().map_or(self.derived.store.tables[output.0].touched().len(), Vec::len);
         let count = (all / (2 * self.context.parallelism.rows())).clamp(all.min(1), SECTIONS);
         let sections = (0..count).map(|section| section * all / count..(section + 1) * all / count).collect();
         Phase::Encoding(Encoding { place, change, rows, sections })
+    }
+
+    /// Some rows of an output, or else all that are touched, in their groups. `None` if they are as good as they are.
+    fn grouped(&self, output: RelationId, rows: Option<&[RowId]>) -> Option<Vec<RowId>> {
+        let (table, column) = (&self.derived.store.tables[output.0], (*self.derived.code.groups.get(output.0)?)?);
+        let (rows, offset) = (rows.unwrap_or(table.touched()), table.offsets(column).start);
+        let order = clusters::order(rows.iter().map(|&id| table.word(id, offset)))?;
+        Some(order.into_iter().map(|at| rows[at as usize]).collect())
     }
 
     /// Encodes the next piece of each section of an output.
@@ -384,9 +399,9 @@ impl DeltaRules {
         let rows = rows.as_deref().unwrap_or(table.touched());
         if !sections.is_empty() {
             self.context.stopwatch.start();
+            let group = self.derived.code.groups.get(id.0).copied().flatten();
             let encode = |out: &mut ChangesBuilder, section: &mut Range<usize>| {
-                section.start +=
-                    codec::encode_rows(out, (change, STREAM_CHUNK_BYTES), table, &rows[section.clone()], symbols);
+                section.start += codec::encode_groups(out, (change, group), table, &rows[section.clone()], symbols);
             };
             match &mut sections[..] {
                 [only] => encode(&mut output.last, only),

@@ -11,7 +11,7 @@ use crate::{ChangesBuilder, Sign, Value, varint};
 const MAX_ROW_BYTES: usize = 4 << 10;
 /// So many rows at most are coded a column at a time. The limits are checked between two such batches.
 const BATCH_ROWS: usize = 2048;
-const FIRST_BATCH_ROWS: usize = 32;
+const FIRST_BATCH_ROWS: usize = super::MIN_GROUP_ROWS;
 /// Where rows turn out to repeat too little, so many times as many go plain before the next try.
 const PLAIN_FACTOR: usize = 4;
 /// Upper bounds on the headers of a chunk and of each column.
@@ -23,14 +23,14 @@ const COLUMN_HEADER_BYTES: usize = 12;
 pub(crate) fn push_chunk<'v, K: Copy + Eq + Hash>(
     out: &mut ChangesBuilder,
     (sign, rows, width): (Sign, Range<usize>, usize),
-    max_bytes: usize,
+    (min_rows, max_bytes): (usize, usize),
     key: impl Fn(usize, usize) -> K,
     value: impl Fn(usize, K) -> Value<'v>,
 ) -> usize {
     let (key, value) = (&key, &value);
     let values = |row| (0..width).map(move |column| value(column, key(row, column)));
     let (mut plain_rows, mut plain_bytes) = (MIN_ROWS, max_bytes);
-    if rows.len() >= MIN_ROWS && (1..=MAX_ROW_BYTES).contains(&values(rows.start).map(Value::size).sum()) {
+    if rows.len() >= min_rows && (1..=MAX_ROW_BYTES).contains(&values(rows.start).map(Value::size).sum()) {
         let chunk = ChunkBuilder::from_keys(rows.clone(), width, max_bytes, key, value);
         if chunk.write(sign, out) {
             return chunk.rows;

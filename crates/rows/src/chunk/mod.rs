@@ -30,6 +30,8 @@ pub const WATCH_CHUNK_BYTES: usize = 64 << 10;
 pub(crate) const MAX_ROWS: usize = 1 << 16;
 /// Fewer rows are not worth a dictionary.
 pub(crate) const MIN_ROWS: usize = 256;
+/// The same for rows that will not be divided.
+pub(crate) const MIN_GROUP_ROWS: usize = 32;
 /// As plain rows, a chunk is at most this many times the limit on its stored size.
 pub(crate) const MAX_EXPANSION: usize = 16;
 /// So many plain rows at most are read as one chunk.

@@ -4,7 +4,7 @@ use cutwater_rows::{Changes, ChangesBuilder, Chunk, STREAM_CHUNK_BYTES, Sign, Ty
 use smallvec::SmallVec;
 
 use super::{
-    NONE, Table,
+    NONE, Table, clusters,
     hash::RowId,
     record::OMITTED,
     words::{BATCH_ROWS, Column, Columns, OwnedColumns, few, join_words, split_numbers, width, word_at},
@@ -147,13 +147,27 @@ impl Gathered {
         self.rows == 0
     }
 
-    /// Appends the next of them, as insertions (1) or deletions (-1), until `out` is a piece.
-    pub fn encode(&mut self, out: &mut ChangesBuilder, change: i64, kinds: &[Type], symbols: &Symbols) {
+    /// Appends the next of them, as insertions (1) or deletions (-1), until `out` is a piece. They may be [grouped](clusters) by a column.
+    pub fn encode(
+        &mut self,
+        out: &mut ChangesBuilder,
+        (change, group): (i64, Option<usize>),
+        kinds: &[Type],
+        symbols: &Symbols,
+    ) {
+        if let Some(group) = group.filter(|_| self.encoded == 0) {
+            let offset = kinds[..group].iter().map(|&kind| width(kind)).sum::<usize>();
+            if let Some(order) = clusters::order(self.columns[offset].iter().copied()) {
+                for column in self.columns.iter_mut().filter(|column| column.len() > 1) {
+                    *column = order.iter().map(|&at| column[at as usize]).collect();
+                }
+            }
+        }
         let (mut columns, first) = (self.columns.iter().map(|column| &column[..]), self.encoded);
         let pairs = few(kinds.iter().map(|&kind| pair(kind, &mut columns, &[0])));
         let columns = &pairs[..];
         let words = |row: usize, column: usize| columns[column].map(|words| word_at(words, first + row));
-        self.encoded += encode(out, (change, STREAM_CHUNK_BYTES), (kinds, self.rows - first), symbols, words);
+        self.encoded += encode(out, (change, STREAM_CHUNK_BYTES), group, (kinds, self.rows - first), symbols, words);
         drop(pairs);
         if self.encoded == self.rows {
             self.columns.clear();
@@ -191,10 +205,32 @@ pub fn encode_rows(
     encode_columns(out, form, (table, table.kinds().len()), ids, symbols)
 }
 
-/// The same with only the first so many columns.
+/// The same for a stream, with rows that may have been [grouped](clusters) by a column.
+pub fn encode_groups(
+    out: &mut ChangesBuilder,
+    (change, group): (i64, Option<usize>),
+    table: &Table,
+    ids: &[RowId],
+    symbols: &Symbols,
+) -> usize {
+    encode_table(out, (change, STREAM_CHUNK_BYTES), group, (table, table.kinds().len()), ids, symbols)
+}
+
+/// The same as [`encode_rows`], with only the first so many columns.
 pub fn encode_columns(
     out: &mut ChangesBuilder,
     form: (i64, usize),
+    columns: (&Table, usize),
+    ids: &[RowId],
+    symbols: &Symbols,
+) -> usize {
+    encode_table(out, form, None, columns, ids, symbols)
+}
+
+fn encode_table(
+    out: &mut ChangesBuilder,
+    form: (i64, usize),
+    group: Option<usize>,
     (table, columns): (&Table, usize),
     ids: &[RowId],
     symbols: &Symbols,
@@ -202,7 +238,7 @@ pub fn encode_columns(
     let (rows, mut places) = (table.records.rows(), table.records.places.iter().map(|&place| place as usize));
     let places = few(table.kinds().iter().map(|&kind| pair(kind, &mut places, OMITTED as usize)));
     let places = &places[..];
-    encode(out, form, (&table.kinds()[..columns], ids.len()), symbols, |row, column| {
+    encode(out, form, group, (&table.kinds()[..columns], ids.len()), symbols, |row, column| {
         let ([low, high], id) = (places[column], ids[row]);
         [rows.get(id, low), if high == OMITTED as usize { 0 } else { rows.get(id, high) }]
     })
@@ -217,6 +253,7 @@ fn pair<T: Copy>(kind: Type, items: &mut impl Iterator<Item = T>, other: T) -> [
 fn encode(
     out: &mut ChangesBuilder,
     (change, chunk_bytes): (i64, usize),
+    group: Option<usize>,
     (kinds, rows): (&[Type], usize),
     symbols: &Symbols,
     words: impl Fn(usize, usize) -> [u32; 2],
@@ -240,7 +277,13 @@ fn encode(
     }
     let mut done = 0;
     while done < rows && (done == 0 || out.size() < PIECE_BYTES) {
-        done += out.push_chunk(sign, done..rows, kinds.len(), chunk_bytes, key, value);
+        done += match group.filter(|_| rows >= PLAIN_ROWS) {
+            None => out.push_chunk(sign, done..rows, kinds.len(), chunk_bytes, key, value),
+            Some(group) => {
+                let length = clusters::first_length(rows - done, |row| key(done + row, group) == key(done, group));
+                out.push_group(sign, done..done + length, kinds.len(), chunk_bytes, key, value)
+            }
+        };
     }
     done
 }

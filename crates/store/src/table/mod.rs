@@ -9,6 +9,7 @@
 
 mod batches;
 pub mod bulk;
+pub mod clusters;
 pub mod codec;
 mod commit;
 mod groups;

@@ -116,7 +116,8 @@ impl Join<'_, '_> {
                 self.borrowed.unwrap_or(Borrowed { tables: &self.store.tables, symbols: &self.context.symbols });
             let (output, change) = (&mut outputs[head], self.pass.change);
             let before = output.last.size();
-            derived.encode(&mut output.last, change, tables[head].kinds(), symbols);
+            let group = self.code.groups.get(head).copied().flatten();
+            derived.encode(&mut output.last, (change, group), tables[head].kinds(), symbols);
             let bytes = output.last.size() - before;
             output.unstored_bytes += change * bytes as i64;
             output.cut(PIECE_BYTES);
