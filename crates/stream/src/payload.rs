@@ -1,7 +1,6 @@
 //! The rows of a chunk, as they are stored and sent: a list as it is, or compressed with LZ4.
 //!
 //! Dictionaries remove repeated values. LZ4 removes what is left: the prefixes that symbols share, and codes that recur.
-//! Random names leave it little, so samples decide whether a list is worth it.
 //!
 //! A node's one thread writes each chunk to its disk and to every reader, so a large cut moves no faster than that thread
 //! copies it. A publisher that has other threads compresses such a cut on them first. Where shards read it, it divides the rows
@@ -18,9 +17,6 @@ use crate::frame::CHUNK_BYTES;
 
 /// Compression lowers the weight of rows by this factor at most.
 const MAX_WEIGHT_RATIO: usize = 8;
-/// From this length on, a list is compressed only if so many samples of it shrink by a quarter.
-const SAMPLED_BYTES: usize = 8 << 10;
-const SAMPLES: usize = 4;
 
 /// Some changes of one relation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,7 +35,6 @@ struct Compressed {
     deleted_size: usize,
     /// The length of their bytes.
     length: usize,
-    /// If these are as long, they are those bytes as they are.
     bytes: Bytes,
     /// A column, and the shard of every tenant that it names.
     owner: Option<(usize, Shard)>,
@@ -110,14 +105,13 @@ impl Payload {
 
     /// Whether [`Payload::into_changes`] has work to do.
     pub fn is_compressed(&self) -> bool {
-        matches!(&self.0, Form::Compressed(it) if it.bytes.len() < it.length)
+        matches!(self.0, Form::Compressed(_))
     }
 
     /// The changes.
     pub fn into_changes(self) -> Changes {
         match self.0 {
             Form::Plain(changes) => changes,
-            Form::Compressed(it) if it.bytes.len() == it.length => Changes::from_bytes(it.bytes),
             Form::Compressed(compressed) => {
                 let bytes = lz4_flex::block::decompress(&compressed.bytes, compressed.length);
                 Changes::from_bytes(bytes.expect("a chunk that has passed its checksum").into())
@@ -162,18 +156,9 @@ fn deleted_size(changes: &Changes) -> usize {
 }
 
 fn compress(changes: &Changes, owner: Option<(usize, Shard)>) -> Payload {
-    let all = changes.bytes();
-    let shrunk = may_shrink(all).then(|| lz4_flex::block::compress(all)).filter(|it| it.len() < all.len());
-    let bytes = shrunk.map_or_else(|| all.clone(), |it| Bytes::copy_from_slice(&it));
+    let bytes = Bytes::copy_from_slice(&lz4_flex::block::compress(changes.bytes()));
     let (size, deleted_size, length) = (changes.size(), deleted_size(changes), changes.bytes().len());
     Payload(Form::Compressed(Box::new(Compressed { size, deleted_size, length, bytes, owner })))
-}
-
-fn may_shrink(bytes: &[u8]) -> bool {
-    let length = (bytes.len() / 64).max(SAMPLED_BYTES / 16);
-    let sample = |at| &bytes[(2 * at + 1) * bytes.len() / (2 * SAMPLES)..][..length];
-    let shrunk = (0..SAMPLES).map(|at| lz4_flex::block::compress(sample(at)).len());
-    bytes.len() < SAMPLED_BYTES || 4 * shrunk.sum::<usize>() <= 3 * SAMPLES * length
 }
 
 #[inline]
@@ -189,20 +174,6 @@ mod tests {
     use cutwater_rows::ChangesBuilder;
 
     use super::*;
-
-    #[test]
-    fn only_rows_that_shrink_are_compressed() {
-        for (digits, shrinks) in [(1, true), (60, false)] {
-            let (mut rows, mut random) = (ChangesBuilder::default(), fastrand::Rng::with_seed(1));
-            for _ in 0..900 {
-                let name = String::from_iter((0..60).map(|at| if at < digits { random.alphanumeric() } else { '-' }));
-                rows.push_values(Sign::Insert, [name.as_str().into()]);
-            }
-            let plain = rows.finish();
-            let payload = compress(&plain, None);
-            assert_eq!((payload.is_compressed(), payload.into_changes()), (shrinks, plain));
-        }
-    }
 
     #[test]
     fn a_shard_gets_the_same_rows_however_they_were_compressed() {
