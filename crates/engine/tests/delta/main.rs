@@ -6,6 +6,7 @@ mod costs;
 mod division;
 mod exactness;
 mod fewest_steps;
+mod groups;
 mod in_place;
 mod intervals;
 mod joins;
