@@ -37,8 +37,6 @@ pub(super) struct List {
     pub(super) select: String,
     /// Its one parameter, if it has one.
     pub(super) parameter: Option<String>,
-    /// The temporary table that has them otherwise.
-    pub(super) temporary_table: Option<String>,
 }
 
 /// A list whose rows are still coming.
@@ -58,7 +56,7 @@ impl List {
     }
 
     pub(super) fn empty(table: &Table) -> List {
-        List { select: table.select_listed(), parameter: Some(NO_ROWS.to_owned()), temporary_table: None }
+        List { select: table.select_listed(), parameter: Some(NO_ROWS.to_owned()) }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -123,14 +121,10 @@ impl Staging {
         let Some(OpenList { key, table, temporary_table, lines, json }) = self.open.take() else { return Ok(()) };
         if let Some(name) = temporary_table {
             connection.copy(&name, &lines)?;
-            self.lists
-                .insert(key, List { select: format!("TABLE {name}"), parameter: None, temporary_table: Some(name) });
+            self.lists.insert(key, List { select: format!("TABLE {name}"), parameter: None });
         } else if let Some(rows) = json.strip_prefix(',') {
             self.bytes += rows.len();
-            self.lists.insert(
-                key,
-                List { select: table.select_listed(), parameter: Some(format!("[{rows}]")), temporary_table: None },
-            );
+            self.lists.insert(key, List { select: table.select_listed(), parameter: Some(format!("[{rows}]")) });
         }
         Ok(())
     }

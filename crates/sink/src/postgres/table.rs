@@ -21,10 +21,6 @@ use crate::event::Sign;
 
 const HAS_INDEX: &str = "SELECT FROM pg_index JOIN pg_class ON oid = indexrelid
     WHERE indrelid = $1::regclass AND indisvalid AND starts_with(relname, $2)";
-/// Whether reading all of a table costs less than looking up each row of another in it. One with partitions may be of any size.
-const IS_SCAN_CHEAPER: &str = "SELECT FROM pg_class WHERE oid = $1::regclass AND relkind = 'r' AND NOT relhassubclass
-    AND pg_relation_size(oid) <= 3 * pg_relation_size($2::regclass)";
-
 pub(super) struct Table {
     pub(super) name: String,
     /// The same for SQL, with its schema.
@@ -137,28 +133,20 @@ impl Table {
         self.delete("", None)
     }
 
-    /// The statement that inserts or deletes the given rows. Many are in a temporary table.
-    pub(super) fn write_given(&self, connection: &mut Connection, sign: Sign, many: Option<&str>) -> Result<Statement> {
-        Ok(match (sign, many) {
-            (Sign::Insert, None) => self.insert("", None),
-            // They then come to each page of the index once.
-            (Sign::Insert, Some(_)) => self.insert(&format!("ORDER BY {}", self.hash("given.")), None),
-            (Sign::Delete, Some(many))
-                if !connection.inspect(IS_SCAN_CHEAPER, &[&self.qualified, many])?.is_empty() =>
-            {
-                self.delete(&format!("USING given WHERE {}", self.equals_given()), Some(Join::Hash))
-            }
-            (Sign::Delete, _) => self.delete_by_index(),
-        })
+    /// Inserts or deletes the given rows. Many are taken in the order of the index, and so come to each of its pages once.
+    pub(super) fn write_given(&self, sign: Sign, are_many: bool) -> Statement {
+        let order = if are_many { format!("ORDER BY {}", self.hash("given.")) } else { String::new() };
+        if sign == Sign::Insert { self.insert(&order, None) } else { self.delete_given(&order) }
     }
 
     /// Only a look-up in the index on the hash can serve this. `IS TRUE` hides the columns from the user's indexes. With a plain
     /// `=` of the hashes, the planner could also scan a whole index, and read all of `given` for each row.
-    fn delete_by_index(&self) -> Statement {
+    fn delete_given(&self, order: &str) -> Statement {
         let (own, other, equal) = (self.hash("t."), self.hash("given."), self.equals_given());
         let [from, to] =
             [">=", "<="].map(|operator| format!("({own}, 0) OPERATOR(pg_catalog.{operator}) ({other}, 0)"));
-        self.delete(&format!("USING given WHERE {from} AND {to} AND ({equal}) IS TRUE"), Some(Join::Index))
+        let clauses = format!("USING (SELECT * FROM given {order}) given WHERE {from} AND {to} AND ({equal}) IS TRUE");
+        self.delete(&clauses, Some(Join::Index))
     }
 
     pub(super) fn delete_others(&self) -> Statement {

@@ -257,7 +257,7 @@ impl<'a> Transaction<'a> {
     /// Inserts or deletes rows of a query, and records that.
     fn write_list(&mut self, query: &str, sign: Sign, rows: &List) -> Result<Checksum> {
         let table = &self.tables[query].clone();
-        let statement = table.write_given(&mut self.connection, sign, rows.temporary_table.as_deref())?;
+        let statement = table.write_given(sign, rows.parameter.is_none());
         self.run(table, Some(rows), &statement, Some((query, sign)))?.ok_or_else(|| match sign {
             Sign::Delete => Setback::Diverged(format!("something else has changed the table {:?}", table.name)).into(),
             Sign::Insert => anyhow::Error::msg(table.blame_trigger()),
@@ -273,7 +273,7 @@ impl<'a> Transaction<'a> {
         record: Option<(&str, Sign)>,
     ) -> Result<Option<Checksum>> {
         let nothing = List::empty(table);
-        let given @ List { select, parameter, .. } = given.unwrap_or(&nothing);
+        let given @ List { select, parameter } = given.unwrap_or(&nothing);
         if parameter.is_some() && given.is_long() {
             self.lock(table)?;
         }
