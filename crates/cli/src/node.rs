@@ -77,10 +77,13 @@ pub struct Settings {
     /// Keep log servers off this host, as far as others can take them. That suits a machine which may be taken away at any time
     #[arg(long)]
     no_logs: bool,
+    /// The wait from a write to its diff, at the 99th percentile, to aim at under load. A longer one costs less CPU. Under a light load diffs come at once
+    #[arg(long, value_name = "DURATION", default_value = "50ms", value_parser = humantime::parse_duration)]
+    wait: Duration,
     // A fixed pace can save CPU: on five small hosts 100 ms took 3.3 cores with a p99 of 412 ms, and 37 ms took 3.9
     // with 548 ms. Off, as the pace now follows the wait for CPU by itself. Fix it for measuring. See
     // journal/adaptive-pace.md.
-    /// The least time between two cuts. A longer one costs less CPU, and delays diffs [default: by the size of the network, and longer while CPU is short]
+    /// The least time between two cuts. It overrules --wait [default: by the load and --wait, and longer while CPU is short]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pace: Option<Duration>,
     // Keeps the way back from an upgrade open; there is no gain to measure. Off, as whatever needs the new format,
@@ -114,7 +117,8 @@ impl Settings {
 
     fn for_logs(&self, may_found: bool) -> cutwater_log::Settings {
         let retention = self.retention.unwrap_or(cutwater_log::Settings::default().retention);
-        cutwater_log::Settings { retention, pace: self.pace, move_after: self.move_after, may_found, hears_hosts: true }
+        let (pace, wait, move_after) = (self.pace, self.wait, self.move_after);
+        cutwater_log::Settings { retention, pace, wait, move_after, may_found, hears_hosts: true }
     }
 }
 
@@ -223,6 +227,7 @@ impl RunNode {
                     tls: flags.tls(),
                     identity_provider: flags.identity_provider(),
                     retention: settings.for_logs(false).retention,
+                    beat: settings.for_logs(false).beat(),
                     audit_file: flags.audit_file(),
                     witness: Arc::new(seen_cuts::Recorder::start(&data, &self.name, Some(process.waker()))?),
                     dir: data.node_dir(&self.name),

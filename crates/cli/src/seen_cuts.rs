@@ -8,11 +8,11 @@
 //! turns, and each is synced before the other is written. So whatever a loss of power tears, the last that was synced stays.
 
 use std::{
-    cell::Cell,
+    cell::RefCell,
     collections::{BTreeMap, BTreeSet},
     fs, io,
-    os::unix::fs::FileExt,
-    path::Path,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
     sync::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering},
@@ -67,6 +67,11 @@ impl Notes {
                 writes.drain(..writes.len().saturating_sub(ANCESTRIES));
             }
         }
+    }
+
+    /// Leaves only the serial.
+    fn take(&mut self) -> Notes {
+        std::mem::replace(self, Notes { serial: self.serial, ..Notes::default() })
     }
 
     fn into_seen(self) -> impl Iterator<Item = Seen> {
@@ -143,57 +148,107 @@ pub fn files(folder: &Path) -> io::Result<Vec<String>> {
 
 /// Writes the file of one witness.
 pub struct Recorder {
-    /// All that this process has seen. Its serial counts the calls of [`Witness::note`].
-    of_process: Arc<Mutex<Notes>>,
+    /// What the writing thread has yet to take. Its serial counts all calls of [`Witness::note`].
+    unwritten: Arc<Mutex<Notes>>,
     /// That serial, as of the last sync.
     synced: Arc<AtomicU64>,
     writer: Arc<Saver<()>>,
+}
+
+/// The notes of a file, as they are in a slot.
+struct Encoded {
+    file: Arc<fs::File>,
+    bytes: Vec<u8>,
+}
+
+/// Keeps the first slot of a file.
+struct SlotWriter {
+    path: PathBuf,
+    /// All that this process has seen, and what the file had when it was opened.
+    notes: Notes,
+    file: Option<Arc<fs::File>>,
+}
+
+impl SlotWriter {
+    /// After a failure, or if the file has been deleted, it is opened and read anew.
+    fn add(&mut self, new: Notes) -> io::Result<Encoded> {
+        new.into_seen().for_each(|seen| self.notes.add(seen));
+        let file = match self.file.take() {
+            Some(file) if file.metadata()?.nlink() > 0 => file,
+            _ => {
+                let had = read(&self.path)?;
+                let own = std::mem::replace(&mut self.notes, had);
+                self.notes.serial = self.notes.serial.max(own.serial);
+                own.into_seen().for_each(|seen| self.notes.add(seen));
+                open(&self.path)?.into()
+            }
+        };
+        self.notes.serial += 1;
+        let bytes = encode(&self.notes);
+        write(&file, 0, &bytes)?;
+        self.file = Some(file.clone());
+        Ok(Encoded { file, bytes })
+    }
+}
+
+/// Keeps the two other slots.
+struct SlotSyncer {
+    path: PathBuf,
+    /// The file that it has last synced, and the slot whose turn it is.
+    next: Option<(Arc<fs::File>, usize)>,
+}
+
+impl SlotSyncer {
+    fn sync(&mut self, Encoded { file, bytes }: &Encoded) -> io::Result<()> {
+        let slot = match self.next.take() {
+            Some((last, slot)) if Arc::ptr_eq(&last, file) => slot,
+            _ => {
+                // The file may be new, or an earlier process may have ended within a sync.
+                file.sync_all()?;
+                fs::File::open(self.path.parent().expect("it is in the data folder"))?.sync_all()?;
+                let [_, one, other] = read_slots(&self.path)?;
+                if one.serial <= other.serial { 1 } else { 2 }
+            }
+        };
+        write(file, slot, bytes)?;
+        file.sync_data()?;
+        self.next = Some((file.clone(), SLOTS - slot));
+        Ok(())
+    }
 }
 
 impl Recorder {
     /// Starts its threads, which use the `waker` after each sync.
     pub fn start(data: &DataDir, witness: &str, waker: Option<Waker>) -> io::Result<Recorder> {
         let path = data.0.join(format!("{PREFIX}{witness}"));
-        let (of_process, synced) = (Arc::<Mutex<Notes>>::default(), Arc::<AtomicU64>::default());
-        let (synced_path, folder, on_disk, progress) = (path.clone(), data.0.clone(), Cell::new(None), synced.clone());
-        let syncer = start_thread(move |(notes, number): &(Notes, u64)| {
-            if on_disk.get().is_none() {
-                // The file may be new, or an earlier process may have ended within a sync.
-                [&synced_path, &folder].into_iter().try_for_each(|path| fs::File::open(path)?.sync_all())?;
-            }
-            if on_disk.get() != Some(notes.serial) {
-                let [_, one, other] = read_slots(&synced_path)?;
-                write(&synced_path, if one.serial <= other.serial { 1 } else { 2 }, notes)?.sync_data()?;
-                on_disk.set(Some(notes.serial));
-            }
+        let (unwritten, synced) = (Arc::<Mutex<Notes>>::default(), Arc::<AtomicU64>::default());
+        let (slots, progress) = (RefCell::new(SlotSyncer { path: path.clone(), next: None }), synced.clone());
+        let syncer = start_thread(move |(notes, number): &(Encoded, u64)| {
+            slots.borrow_mut().sync(notes)?;
             progress.store(*number, Ordering::Release);
             waker.iter().for_each(Waker::wake);
             Ok(())
         })?;
-        let unwritten = of_process.clone();
+        let (slot, news) = (RefCell::new(SlotWriter { path, notes: Notes::default(), file: None }), unwritten.clone());
         let writer = start_thread(move |()| {
-            let had = read(&path)?;
-            let (mut notes, new) = (had.clone(), unwritten.lock().expect("no thread panics").clone());
+            let new = news.lock().expect("no thread panics").take();
             let number = new.serial;
-            new.into_seen().for_each(|seen| notes.add(seen));
-            if notes != had {
-                notes.serial += 1;
-                write(&path, 0, &notes)?;
-            }
-            syncer.save_later((notes, number));
+            syncer.save_later((slot.borrow_mut().add(new)?, number));
             thread::sleep(WRITE_INTERVAL);
             Ok(())
         })?;
-        Ok(Recorder { of_process, synced, writer })
+        Ok(Recorder { unwritten, synced, writer })
     }
 }
 
 impl Witness for Recorder {
     fn note(&self, seen: Seen) -> u64 {
-        let mut notes = self.of_process.lock().expect("no thread panics");
+        let mut notes = self.unwritten.lock().expect("no thread panics");
+        if notes.cut.is_none() && notes.writes.is_empty() {
+            self.writer.save_later(());
+        }
         notes.add(seen);
         notes.serial += 1;
-        self.writer.save_later(());
         notes.serial
     }
 
@@ -211,13 +266,19 @@ fn start_thread<T: Send + Sync + 'static>(
     })
 }
 
-fn write(path: &Path, slot: usize, notes: &Notes) -> io::Result<fs::File> {
-    let (file, mut bytes) = (fs::File::options().write(true).create(true).truncate(false).open(path)?, Vec::new());
+fn open(path: &Path) -> io::Result<fs::File> {
+    fs::File::options().write(true).create(true).truncate(false).open(path)
+}
+
+fn encode(notes: &Notes) -> Vec<u8> {
+    let mut bytes = Vec::new();
     record::put_value(&mut bytes, notes);
-    for (block, bytes) in (slot..).step_by(SLOTS).zip(bytes.chunks(BLOCK_BYTES)) {
-        file.write_all_at(bytes, (block * BLOCK_BYTES) as u64)?;
-    }
-    Ok(file)
+    bytes
+}
+
+fn write(file: &fs::File, slot: usize, bytes: &[u8]) -> io::Result<()> {
+    let mut blocks = (slot..).step_by(SLOTS).zip(bytes.chunks(BLOCK_BYTES));
+    blocks.try_for_each(|(block, bytes)| file.write_all_at(bytes, (block * BLOCK_BYTES) as u64))
 }
 
 fn read(path: &Path) -> io::Result<Notes> {
@@ -256,7 +317,7 @@ mod tests {
                 let (entry, ancestry) = (EntryId { term: 1, index: serial }, ancestry.clone());
                 slots[slot].add(Seen::Write(ConfirmedWrite { log, entry, position: Position(serial), ancestry }));
             }
-            write(&path, slot, &slots[slot]).unwrap();
+            write(&open(&path).unwrap(), slot, &encode(&slots[slot])).unwrap();
             assert!(read_slots(&path).unwrap() == slots && read(&path).unwrap() == slots[slot]);
         }
     }

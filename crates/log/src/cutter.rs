@@ -23,7 +23,7 @@ pub(crate) struct Cutter {
 impl Cutter {
     pub(crate) fn new(io: &mut dyn Io, catalog: &Arc<Catalog>, settings: &Settings) -> Self {
         let controller = Controller::new(io, catalog, settings.retention, settings.move_after);
-        Cutter { sequencer: Sequencer::new(catalog, settings.pace), controller }
+        Cutter { sequencer: Sequencer::new(catalog, settings.aim()), controller }
     }
 
     /// Takes a later catalog.

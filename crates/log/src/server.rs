@@ -62,8 +62,10 @@ const CHECKPOINT_INTERVAL_PER_LOG: Duration = Duration::from_millis(50);
 pub struct Settings {
     /// For how long history is kept, unless [the catalog](Catalog::retention) says so.
     pub retention: Duration,
-    /// The least time between two cuts. If not given, it follows the size of the network and the CPU that is to spare.
+    /// The least time between two cuts. If not given, it follows the load and the CPU that is to spare.
     pub pace: Option<Duration>,
+    /// The wait from a write to its diff that such a pace aims at under load.
+    pub wait: Duration,
     /// For how long a host may be silent before its programs and evaluators move, and for how long a start waits for every host.
     pub move_after: Duration,
     /// Whether it may found a cluster of blank servers. `up` lets it only while its host has a permit.
@@ -72,11 +74,23 @@ pub struct Settings {
     pub hears_hosts: bool,
 }
 
+impl Settings {
+    pub(crate) fn aim(&self) -> cutwater_sequencer::Aim {
+        self.pace.map_or(cutwater_sequencer::Aim::Wait(self.wait), cutwater_sequencer::Aim::Pace)
+    }
+
+    /// The beat of the gateways that goes with that pace.
+    pub fn beat(&self) -> Duration {
+        self.aim().beat()
+    }
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Settings {
             retention: Duration::from_secs(600),
             pace: None,
+            wait: Duration::from_millis(50),
             move_after: Duration::from_secs(30),
             may_found: true,
             hears_hosts: false,

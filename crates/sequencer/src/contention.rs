@@ -45,6 +45,8 @@ struct Sample {
     cpu_time: Duration,
     /// The waits since the report before.
     latest: CpuWait,
+    /// The share of that time for which it ran.
+    cores: f64,
     cost: f64,
 }
 
@@ -77,18 +79,25 @@ impl Contention {
         let since = |last: Sample| {
             let elapsed = (now - last.at).max(INTERVAL);
             let time = cpu_wait.time.saturating_sub(last.cpu_wait.time).min(elapsed);
-            let cost = (time + cpu_time.saturating_sub(last.cpu_time)).div_duration_f64(elapsed);
+            let cores = cpu_time.saturating_sub(last.cpu_time).div_duration_f64(elapsed);
+            let cost = cores + time.div_duration_f64(elapsed);
             let latest = CpuWait { time, count: cpu_wait.count.saturating_sub(last.cpu_wait.count) };
-            (latest, last.cost + (cost - last.cost) / COST_REPORTS)
+            (latest, cores, last.cost + (cost - last.cost) / COST_REPORTS)
         };
         let sample = self.samples.get(&node).copied();
-        let (latest, cost) = sample.map(since).unwrap_or_default();
-        self.samples.insert(node, Sample { at: now, cpu_wait, cpu_time, latest, cost });
+        let (latest, cores, cost) = sample.map(since).unwrap_or_default();
+        self.samples.insert(node, Sample { at: now, cpu_wait, cpu_time, latest, cores, cost });
     }
 
     /// A node's cost in thousandths, as of its last report.
     pub(super) fn cost(&self, node: NodeId) -> u64 {
         self.samples.get(&node).map_or(0, |sample| (sample.cost * 1000.0) as u64)
+    }
+
+    /// The CPU time that all nodes together have lately taken in each second.
+    pub(super) fn load(&self, now: Instant) -> Duration {
+        let fresh = self.samples.values().filter(|sample| now - sample.at < FRESH);
+        Duration::try_from_secs_f64(fresh.map(|sample| sample.cores).sum()).unwrap_or(Duration::MAX)
     }
 
     /// What [`Contention::on_path`] would be if every node waited as this one has since the last call, given its totals.

@@ -27,6 +27,7 @@ use cutwater_log_client::cut_follower::slot;
 use cutwater_protocol::{BranchId, Cause, Cut, EntryId, Epoch, Head, Offer, Stop, report::Report};
 use cutwater_runtime::{Instant, Io, NodeId};
 use cutwater_topology::{Catalog, Publisher, SourceId};
+pub use pace::Aim;
 use silence::Silence;
 pub use silence::{Expectation, Expectations};
 
@@ -70,8 +71,7 @@ pub struct Sequencer {
     stops: Stops,
     /// The latest epoch that has been asked to end.
     outdated: Option<Epoch>,
-    /// The pace that the operator has chosen.
-    chosen: Option<Duration>,
+    aim: Aim,
     pace: Pace,
     silence: Silence,
     contention: Contention,
@@ -89,16 +89,16 @@ pub struct Sequencer {
 }
 
 impl Sequencer {
-    /// Without a `chosen` time between cuts, that follows the size of the network and the CPU that is to spare.
-    pub fn new(catalog: &Catalog, chosen: Option<Duration>) -> Self {
+    /// One that has observed nothing.
+    pub fn new(catalog: &Catalog, aim: Aim) -> Self {
         let (network, layout) = (catalog.network(), &catalog.layout);
-        let (pace, contention) = (Pace::new(chosen, network, layout), Contention::new(network, layout));
+        let (pace, contention) = (Pace::new(aim, network, layout), Contention::new(network, layout));
         let mut sequencer = Sequencer {
             clocks: Clocks::default(),
             required_catalog: 0,
             observed: Vec::new(),
             outdated: None,
-            chosen,
+            aim,
             silence: Silence::default(),
             pace,
             contention,
@@ -120,7 +120,7 @@ impl Sequencer {
         let (network, layout) = (catalog.network(), &catalog.layout);
         self.silence.reconfigure(network);
         self.contention.reconfigure(network, layout);
-        self.pace.reconfigure(Pace::new(self.chosen, network, layout));
+        self.pace.reconfigure(Pace::new(self.aim, network, layout));
     }
 
     /// A replica of a source or of the registry offers this much. A log may be heard of before the catalog that has it.
@@ -155,10 +155,11 @@ impl Sequencer {
         self.observed.get(slot(log)).copied().unwrap_or_default()
     }
 
-    /// Adapts the pace to a node's waits for CPU.
+    /// Adapts the pace to a node's use of CPU, and its waits for it.
     pub fn on_report(&mut self, now: Instant, node: NodeId, report: &Report) {
         self.contention.on_report(now, node, report);
         self.pace.review(now, || self.contention.on_path(now));
+        self.pace.review_load(now, || self.contention.load(now));
     }
 
     /// Adapts the pace to this node's own.

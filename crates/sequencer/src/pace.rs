@@ -1,8 +1,10 @@
 //! When to take the next cut: the one setting that trades latency for CPU.
 //!
 //! A cut is taken as soon as a log has moved, within a budget: one in each *interval* in the long run, and a few more after a lull.
-//! That is the generic cell rate algorithm (ITU-T I.371). The interval follows the size of the network, so the cuts take about the
-//! same CPU in any large one. It never waits for a program.
+//! That is the generic cell rate algorithm (ITU-T I.371). It never waits for a program.
+//!
+//! While the cluster takes little CPU, the interval is the shortest that suits the size of the network. As it takes more, the interval
+//! grows to the longest that the operator's [`Aim`] allows, since a program's turn costs about the same for one row as for ten.
 //!
 //! Where CPU is short, a cut waits for it at every hop, and the interval grows until those waits fit well within it. As in CoDel
 //! (Nichols and Jacobson, 2012), only the least of the last few waits counts. So one bad moment changes nothing, and the pace
@@ -10,7 +12,10 @@
 //!
 //! The nodes' reports take seconds to show a shortage, by when a storm is over. So the leader also goes by its own waits.
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::{
+    ops::{Range, RangeInclusive},
+    time::Duration,
+};
 
 use cutwater_protocol::report;
 use cutwater_runtime::{Instant, NodeId};
@@ -34,15 +39,50 @@ const RESOLUTION: Duration = Duration::from_millis(1);
 /// After a lull, so many cuts may come ahead of their turns.
 const BURST: u32 = 4;
 
-/// A cut may wait for CPU as long as the shortest interval, over all its hops. The interval grows by this many times the rest.
+/// Between these two loads, in CPU time a second, the interval grows from the shortest to that of the aim.
+const LOADS: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(2);
+/// What a commit and the way through the programs take, however little a cut has. They take longer as cuts grow, by about as much.
+const LEAST_WAIT: Duration = Duration::from_millis(10);
+/// An interval has at least so many beats. A longer beat than the longest saves little more.
+const BEATS: u32 = 4;
+const LONGEST_BEAT: Duration = Duration::from_millis(4);
+
+/// A cut may wait for CPU as long as that interval, over all its hops. The interval grows by this many times the rest.
 const SLOWDOWN: u32 = 4;
 /// A node that moves rebuilds its state, which delays diffs by more than a rest of this length does.
 const WORTH_MOVES: Duration = Duration::from_millis(20);
 /// The leader looks at its own waits this often, and at the other nodes' as often as they report.
 const OWN_REVIEW: Duration = Duration::from_millis(100);
 
+/// What the operator wants of the pace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Aim {
+    /// The least CPU with which nearly all diffs come within this time of their writes.
+    Wait(Duration),
+    /// This time between two cuts, whatever the load.
+    Pace(Duration),
+}
+
+impl Aim {
+    /// The interval under load, where CPU is to spare.
+    fn interval(self) -> Duration {
+        match self {
+            Aim::Wait(wait) => (wait.saturating_sub(LEAST_WAIT) / 2).min(*SLOWEST.end()),
+            Aim::Pace(pace) => pace,
+        }
+    }
+
+    /// For how long a gateway may gather crowded writes.
+    pub fn beat(self) -> Duration {
+        (self.interval() / BEATS).min(LONGEST_BEAT)
+    }
+}
+
 pub(super) struct Pace {
     bounds: RangeInclusive<Duration>,
+    /// The interval under load, which is within those.
+    loaded: Duration,
+    loads: Reviews<2>,
     reported: Reviews<3>,
     own: Reviews<2>,
     last: Option<Instant>,
@@ -50,7 +90,7 @@ pub(super) struct Pace {
     turn: Instant,
 }
 
-/// How long a cut has waited for CPU, by each of the last so many reviews.
+/// How long a cut has waited for CPU, or how much of it the cluster has taken, by each of the last so many reviews.
 struct Reviews<const COUNT: usize> {
     waits: [Duration; COUNT],
     period: Duration,
@@ -77,7 +117,7 @@ impl<const COUNT: usize> Reviews<COUNT> {
 
 impl Pace {
     /// The pace that the operator has chosen, or else the one that suits the network.
-    pub(super) fn new(chosen: Option<Duration>, network: &Network, layout: &Layout) -> Self {
+    pub(super) fn new(aim: Aim, network: &Network, layout: &Layout) -> Self {
         let unions = network.programs.values().flat_map(|program| &program.inputs).map(|(_, from)| from);
         let inputs: usize = unions.chain(network.views.values().map(|view| &view.from)).map(Vec::len).sum();
         let on_one_host = layout.nodes.values().all(|node| node.host == layout.node(NodeId(0)).host);
@@ -85,30 +125,41 @@ impl Pace {
             if on_one_host { (PER_INPUT, RESOLUTION) } else { (PER_INPUT_BETWEEN_HOSTS, 2 * RESOLUTION) };
         let shortest = (per_input * inputs as u32).clamp(least, MAX_SHORTEST);
         let longest = (per_input * MAX_SLOWDOWN * inputs as u32).clamp(*SLOWEST.start(), *SLOWEST.end());
-        Pace::within(chosen.map_or(shortest..=longest, |chosen| chosen..=chosen))
+        let loaded = aim.interval().max(shortest);
+        match aim {
+            Aim::Wait(_) => Pace { loaded, ..Pace::within(shortest..=longest.max(loaded)) },
+            Aim::Pace(chosen) => Pace::within(chosen..=chosen),
+        }
     }
 
     /// Takes the bounds of a pace that was made for a later network.
     pub(super) fn reconfigure(&mut self, later: Pace) {
-        if later.bounds != self.bounds {
+        if (&later.bounds, later.loaded) != (&self.bounds, self.loaded) {
             *self = Pace { last: self.last, turn: self.turn, ..later };
         }
     }
 
     fn within(bounds: RangeInclusive<Duration>) -> Self {
         let (reported, own) = (Reviews::every(report::INTERVAL), Reviews::every(OWN_REVIEW));
-        Pace { bounds, reported, own, last: None, turn: Instant::START }
+        let (loaded, loads) = (*bounds.start(), Reviews::every(report::INTERVAL));
+        Pace { bounds, loaded, loads, reported, own, last: None, turn: Instant::START }
     }
 
     /// The least time between two cuts in the long run, at present.
     pub(super) fn interval(&self) -> Duration {
-        let (shortest, wait) = (*self.bounds.start(), self.reported.least().max(self.own.least()));
-        (shortest + wait.saturating_sub(shortest) * SLOWDOWN).min(*self.bounds.end())
+        let (by_load, wait) = (self.by_load(), self.reported.least().max(self.own.least()));
+        (by_load + wait.saturating_sub(by_load) * SLOWDOWN).min(*self.bounds.end())
+    }
+
+    /// The interval if no cut waits for CPU.
+    fn by_load(&self) -> Duration {
+        let share = self.loads.least().saturating_sub(LOADS.start).div_duration_f64(LOADS.end - LOADS.start);
+        *self.bounds.start() + (self.loaded - *self.bounds.start()).mul_f64(share.min(1.0))
     }
 
     /// Whether cuts have for seconds been held so far apart, for want of CPU, that nodes should move.
     pub(super) fn is_slowed(&self) -> bool {
-        !self.is_chosen() && self.reported.least() > *self.bounds.start() + WORTH_MOVES
+        !self.is_chosen() && self.reported.least() > self.by_load() + WORTH_MOVES
     }
 
     fn is_chosen(&self) -> bool {
@@ -118,6 +169,11 @@ impl Pace {
     /// Adapts the interval to the [contention](super::contention::Contention::on_path) for CPU, if a review is due.
     pub(super) fn review(&mut self, now: Instant, contention: impl FnOnce() -> Duration) {
         self.reported.review_if_due(now, contention);
+    }
+
+    /// The same, for the [load](super::contention::Contention::load).
+    pub(super) fn review_load(&mut self, now: Instant, load: impl FnOnce() -> Duration) {
+        self.loads.review_if_due(now, load);
     }
 
     /// The same, for what [its own waits](super::contention::Contention::by_own_waits) suggest.
@@ -178,6 +234,23 @@ mod tests {
             })
         };
         assert_eq!([waits(80), waits(10)], [[1, 1, 1, 1, 6, 10, 10], [10; 7]]);
+    }
+
+    #[test]
+    fn a_lasting_load_slows_the_pace_to_that_of_the_aim() {
+        let network = Network::default();
+        let layout = Layout::plan(&network, &Default::default()).unwrap();
+        let intervals = |aim| {
+            let (mut pace, mut now) = (Pace::new(aim, &network, &layout), Instant::START);
+            [900, 900, 9000, 900, 1500, 1500, 9000, 9000, 900].map(|load| {
+                now = now + report::INTERVAL;
+                pace.review_load(now, || Duration::from_millis(load));
+                pace.interval().as_millis()
+            })
+        };
+        let ms = Duration::from_millis;
+        assert_eq!(intervals(Aim::Wait(ms(50))), [1, 1, 1, 1, 1, 10, 10, 20, 1]);
+        assert_eq!([Aim::Wait(ms(0)), Aim::Pace(ms(7))].map(intervals), [[1; 9], [7; 9]]);
     }
 
     const CALM: (f64, f64) = (0.075, 3.0);

@@ -36,6 +36,7 @@ use tokio::{
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 
 use super::{
+    beat::Observed,
     heads::{HEAD_BYTES, Withholding, refuse_if_too_long},
     limits::{Connection, ConnectionLimiter},
     metrics::Metrics,
@@ -189,7 +190,7 @@ async fn serve_http(
     connection: &Arc<Connection>,
     router: Router,
 ) -> Ending {
-    let (mut socket, router) = (Withholding::new(socket), TowerToHyperService::new(router));
+    let (mut socket, router) = (Withholding::new(Observed::new(socket)), TowerToHyperService::new(router));
     let answer = |mut request: Request<Incoming>| {
         request_token::set(None);
         request.extensions_mut().insert(connection.clone());

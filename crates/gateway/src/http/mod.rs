@@ -11,6 +11,7 @@
 //! Every error is a problem document, and a request's token is checked before anything else in it.
 
 mod audit;
+mod beat;
 mod cors;
 mod deadlock;
 mod decode;
@@ -87,6 +88,8 @@ pub struct Options {
     pub dir: PathBuf,
     /// That of its own host, for a host that joins while the cut log cannot say.
     pub retention: Duration,
+    /// While many producers write, their writes go on only this often, and together. Less than a millisecond is no beat.
+    pub beat: Duration,
     /// It is given the latest cut before anything of that is served, and the latest writes before their clients are answered.
     pub witness: Arc<dyn Witness>,
 }
@@ -152,7 +155,10 @@ pub fn serve(
     let audit_log = options.audit_file.clone().map(start_audit_log).transpose()?;
     let mut threads = Vec::new();
     for index in 0..thread::available_parallelism()?.get().div_ceil(CORES_PER_THREAD).min(MAX_THREADS) {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().on_thread_park(beat::rest).enable_all().build()?;
+        if options.beat >= Duration::from_millis(1) {
+            runtime.spawn(beat::keep(options.beat));
+        }
         let (role, forwarder) = driver.new_handle(process.waker());
         let app = AppState {
             catalog: driver.catalog.subscribe(),

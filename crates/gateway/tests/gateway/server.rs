@@ -103,6 +103,7 @@ fn run(network: Arc<Network>, layout: Arc<Layout>, me: NodeId, dir: &Path, tls: 
                 tls: Some(tls),
                 identity_provider: None,
                 audit_file: None,
+                beat: Duration::from_millis(4),
                 witness: std::sync::Arc::new(NoWitness),
                 dir: dir.join(&node.name),
             },
