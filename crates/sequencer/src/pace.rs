@@ -41,11 +41,13 @@ const BURST: u32 = 4;
 
 /// Between these two loads, in CPU time a second, the interval grows from the shortest to that of the aim.
 const LOADS: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(2);
-/// What a commit and the way through the programs take, however little a cut has. They take longer as cuts grow, by about as much.
+/// What a commit and the way through the programs take, however little a cut has.
 const LEAST_WAIT: Duration = Duration::from_millis(10);
-/// An interval has at least so many beats. A longer beat than the longest saves little more.
+/// So many fifths of the remaining wait are the interval. The rest is for the beat, for cuts that take longer as they grow, and for the tail.
+const INTERVAL_FIFTHS: u32 = 2;
+/// An interval has at least so many beats. A longer beat than the longest saves no more.
 const BEATS: u32 = 4;
-const LONGEST_BEAT: Duration = Duration::from_millis(4);
+const LONGEST_BEAT: Duration = Duration::from_millis(2);
 
 /// A cut may wait for CPU as long as that interval, over all its hops. The interval grows by this many times the rest.
 const SLOWDOWN: u32 = 4;
@@ -67,7 +69,7 @@ impl Aim {
     /// The interval under load, where CPU is to spare.
     fn interval(self) -> Duration {
         match self {
-            Aim::Wait(wait) => (wait.saturating_sub(LEAST_WAIT) / 2).min(*SLOWEST.end()),
+            Aim::Wait(wait) => (wait.saturating_sub(LEAST_WAIT) / 5 * INTERVAL_FIFTHS).min(*SLOWEST.end()),
             Aim::Pace(pace) => pace,
         }
     }
@@ -249,7 +251,7 @@ mod tests {
             })
         };
         let ms = Duration::from_millis;
-        assert_eq!(intervals(Aim::Wait(ms(50))), [1, 1, 1, 1, 1, 10, 10, 20, 1]);
+        assert_eq!(intervals(Aim::Wait(ms(50))), [1, 1, 1, 1, 1, 8, 8, 16, 1]);
         assert_eq!([Aim::Wait(ms(0)), Aim::Pace(ms(7))].map(intervals), [[1; 9], [7; 9]]);
     }
 
