@@ -121,13 +121,17 @@ class Reader:
         counts["expired ids that fall back"] += bool(is_kept and self.acked is not self.last and is_old(self.last))
         return f"&after={self.last['cursor']}", is_kept
 
+    def has_lost_its_query(self):
+        """A replacement ends watches, but no stream of a subscription."""
+        return not self.path and self.attempted > (self.editions.get(self.last["cut"], 0) if self.last else 0)
+
     def read(self, dice):
         time.sleep(dice.uniform(5, 9) if dice.random() < 0.25 else 0.1)
         (after, is_kept), until, least = self.start(dice), time.time() + dice.uniform(0.3, 4), self.confirmed
         target, notice = f"{self.target}progress_ms=200{after}", None
         with suppress(*BROKEN_OFF), closing(cluster.send(self.who, "GET", target, timeout=7)) as reply:
             if reply.status not in (200, 503):
-                has_expired = reply.status == 410 and not is_kept and is_old(self.last)
+                has_expired = reply.status == 410 and (self.has_lost_its_query() or not is_kept and is_old(self.last))
                 expect("Q28", has_expired, (target, reply.status, reply.read(), self.last, self.acked))
                 self.last = None
             for kind, cursor, event in events(reply) if reply.status == 200 else ():
@@ -137,7 +141,8 @@ class Reader:
                     expect("U10", self.holds and event["code"] == "held" and event["rows"] > HOLD_ABOVE, event)
                     notice = event
                 elif kind == "error":
-                    expect("I4b", event["code"] in ("unavailable", "cursor_gone"), (target, event))
+                    is_due = event["code"] in ("unavailable", "cursor_gone") or self.has_lost_its_query()
+                    expect("I4b", is_due, (target, event))
                     counts[f"error {event['code']}"] += 1
                 if notice or time.time() > until:
                     break
@@ -182,7 +187,8 @@ class Reader:
     def acknowledge(self, event):
         status, reply = call(self.who, "POST", self.acks[0], self.acks[1] | {"cursor": event["cursor"]})
         may_expire = is_old(event) and not (self.acked and self.acked["cut"] == event["cut"])
-        expect("Q15", status == 204 or (status == 410 and may_expire), (self.name, status, reply, event, self.acked))
+        is_due = status == 204 or status == 410 and (may_expire or self.has_lost_its_query())
+        expect("Q15", is_due, (self.name, status, reply, event, self.acked))
         if status == 204 and (not self.acked or self.acked["cut"] < event["cut"]):
             self.acked = event
 
@@ -209,6 +215,16 @@ class Reader:
         expect("U1b", status == (400 if is_wrong else 200), (status, reply))
         counts["replacements"] += 1
         self.confirmed = self.attempted
+
+    def ask(self, dice):
+        """A query that is being replaced has an answer at every moment, by a text that was not yet superseded."""
+        time.sleep(dice.uniform(0, 0.05))
+        query, least = self.queries[0], self.confirmed
+        status, reply = cluster.once(self.who, "GET", f"/v1/queries/{query}/answer", timeout=4)
+        if expect("U1b", status in (200, 503, None), (status, reply)) and status == 200:
+            edition = reply["rows"][0][1]
+            wanted = model(self.tenant, query.partition(".")[2], edition, reply["positions"])
+            expect("U1b", edition >= least and set(map(tuple, reply["rows"])) == wanted, (least, reply))
 
     def has_all(self):
         last = self.last
@@ -311,6 +327,8 @@ with cluster:
     ]
     replaced = [
         Reader("held", "a", ["ends", "items"], {"hold_above": HOLD_ABOVE}),
+        Reader("ended", "a", ["items"]),
+        Reader("ended-quiet", "b", ["flags"]),
         Reader("changing", "b", ["flags"], {}),
         Reader("moving", "a", ["items", "flags"], {}),
         Replayer("replayed", "b", ["ends", "items"], {}),
@@ -328,7 +346,8 @@ with cluster:
                 cluster.binary = BINARY
                 for host in (1, 2, 3):
                     cluster.launch(host)
-            with Loops(*(reader.replace for reader in replaced), revoke_reader, revoke_writer, remove_source):
+            changes = [*(reader.replace for reader in replaced), revoke_reader, revoke_writer, remove_source]
+            with Loops(*changes, replaced[1].ask):
                 with Loops(*faults):
                     time.sleep(SECONDS)
                 cluster.settle()
