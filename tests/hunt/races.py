@@ -199,7 +199,10 @@ def revise(dice):
     tag = next(stamps)
     cluster.define(network(tag))
     ran = cluster.cli("apply", cluster.folder / f"n{tag}.toml", "--timeout", "60s", timeout=300)
-    if ran.returncode:
+    if ran.returncode and "no gateway served the request" in ran.stderr:
+        # That is no refusal: after a 503 or no response, a request may have taken effect.
+        counts["revisions in doubt"] += 1
+    elif ran.returncode:
         refused.add(tag), print("refused:", tag, ran.stderr.strip()[-200:], flush=True)
     else:
         applied[tag] = json.loads(ran.stdout)
