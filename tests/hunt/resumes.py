@@ -72,6 +72,11 @@ def is_old(event):
     return time.time() - datetime.fromisoformat(event["time"]).timestamp() > RETENTION
 
 
+def is_provisional(event):
+    """Whether it is a merged diff after which a snapshot must come."""
+    return bool(event) and event["cursor"].endswith("provisional")
+
+
 def toggle(source, rows):
     last, relation = states[source][-1], RELATIONS[source]
     states[source].append(last ^ rows)
@@ -144,7 +149,7 @@ class Reader:
                     is_due = event["code"] in ("unavailable", "cursor_gone") or self.has_lost_its_query()
                     expect("I4b", is_due, (target, event))
                     counts[f"error {event['code']}"] += 1
-                if notice or time.time() > until:
+                if notice or time.time() > until or is_provisional(self.last) and dice.randrange(2):
                     break
         if self.last and (self.holds or dice.random() < 0.6):
             self.acknowledge(dice.choice([self.last, self.last_change]))
@@ -153,11 +158,12 @@ class Reader:
 
     def apply(self, event, target, least):
         where, is_snapshot = (target, event, "after", self.last), event["event"] == "snapshot"
-        is_again = not is_snapshot and self.last["cut"] < self.highest
+        is_again, is_due = not is_snapshot and self.last["cut"] < self.highest, is_provisional(self.last)
         counts["merged" if event.get("merged") else event["event"]] += 1
-        expect("Q5", not self.last or self.last["cut"] < event["cut"], where)
-        expect("Q13", is_snapshot or self.last, where)
-        expect("Q13", not is_snapshot or not self.last or self.holds or "replay=true" in target, where)
+        counts["provisional"] += is_provisional(event)
+        expect("Q5", not self.last or self.last["cut"] < event["cut"] + is_due, where)
+        expect("Q13", is_snapshot or self.last and not is_due, where)
+        expect("Q13", not is_snapshot or not self.last or is_due or self.holds or "replay=true" in target, where)
         expect("Q14", not event.get("merged") or is_old(self.last), where)
         expect("U1b", set(event.get("added", ())) == set(event.get("removed", ())), where)
         if self.holds and not is_snapshot:
@@ -172,7 +178,9 @@ class Reader:
         self.last = event
         if event["event"] != "progress":
             self.last_change = event
-        if is_snapshot or event["cut"] >= self.highest:
+        if is_provisional(event):
+            self.highest = max(self.highest, event["cut"])
+        elif is_snapshot or event["cut"] >= self.highest:
             self.highest = max(self.highest, event["cut"])
             self.judge_rows("U16" if is_again or is_snapshot and "after=" in target else "I2", least, where)
 
@@ -185,12 +193,15 @@ class Reader:
         expect("U1b", is_agreed and least <= editions[0] <= self.attempted, (editions, least, where))
 
     def acknowledge(self, event):
+        if self.send_acknowledgement(event) and (not self.acked or self.acked["cut"] < event["cut"]):
+            self.acked = event
+
+    def send_acknowledgement(self, event):
         status, reply = call(self.who, "POST", self.acks[0], self.acks[1] | {"cursor": event["cursor"]})
         may_expire = is_old(event) and not (self.acked and self.acked["cut"] == event["cut"])
         is_due = status == 204 or status == 410 and (may_expire or self.has_lost_its_query())
         expect("Q15", is_due, (self.name, status, reply, event, self.acked))
-        if status == 204 and (not self.acked or self.acked["cut"] < event["cut"]):
-            self.acked = event
+        return status == 204
 
     def decide(self, notice, dice):
         """Releases a held diff or orders a snapshot, at once or after the retention."""
@@ -242,12 +253,28 @@ class Replayer(Reader):
             self.last = self.last_change = self.acked
             self.is_replaying = True
             counts["replays"] += 1
-            return "&after=acked" + "&replay=true" * (not SABOTAGE), True
+            return f"&after=acked&replay={'false' if SABOTAGE else 'true'}", True
         after, is_kept = super().start(dice)
         return after + "&replay=true" * bool(after and self.is_replaying), is_kept
 
     def acknowledge(self, event):
         if not self.acked or event["cut"] % 3 == 0:
+            super().acknowledge(event)
+
+
+class BareReplayer(Replayer):
+    """It reads a subscription as one of 0.7.0 would, and does not say that it is ahead of `acked`."""
+
+    def start(self, dice):
+        after, is_kept = super().start(dice)
+        # Within a replay, only a reader that goes on from `acked` is taken to be ahead.
+        is_within = "acked" not in after and self.last and self.last["cut"] < self.highest
+        return after if is_within else after.removesuffix("&replay=true"), is_kept
+
+    def acknowledge(self, event):
+        if is_provisional(event):
+            self.send_acknowledgement(event)
+        else:
             super().acknowledge(event)
 
 
@@ -332,6 +359,8 @@ with cluster:
         Reader("changing", "b", ["flags"], {}),
         Reader("moving", "a", ["items", "flags"], {}),
         Replayer("replayed", "b", ["ends", "items"], {}),
+        BareReplayer("bare", "a", ["items", "ends"], {}),
+        BareReplayer("held-bare", "a", ["items"], {"hold_above": HOLD_ABOVE}),
         Replayer("held-again", "b", ["items"], {"hold_above": HOLD_ABOVE}),
     ]
     faults = [lambda dice: time.sleep(dice.uniform(0, 4)) or cluster.fault(dice), cluster.restart]
