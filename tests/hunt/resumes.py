@@ -145,9 +145,12 @@ class Reader:
                 elif kind == "waiting":
                     expect("U10", self.holds and event["code"] == "held" and event["rows"] > HOLD_ABOVE, event)
                     notice = event
+                elif kind == "error" and event["code"] == "cursor_gone":
+                    is_due = self.has_lost_its_query() or self.last is not self.acked and is_old(self.last)
+                    expect("Q28", is_due, (target, event, self.last))
+                    self.last = None
                 elif kind == "error":
-                    is_due = event["code"] in ("unavailable", "cursor_gone") or self.has_lost_its_query()
-                    expect("I4b", is_due, (target, event))
+                    expect("I4b", event["code"] == "unavailable" or self.has_lost_its_query(), (target, event))
                     counts[f"error {event['code']}"] += 1
                 if notice or time.time() > until or is_provisional(self.last) and dice.randrange(2):
                     break
@@ -168,7 +171,9 @@ class Reader:
         expect("U1b", set(event.get("added", ())) == set(event.get("removed", ())), where)
         if self.holds and not is_snapshot:
             size = sum(len(rows) for change in event["changes"].values() for rows in change.values())
-            expect("U10", size <= HOLD_ABOVE or event["cursor"] in self.released, where)
+            # A release also covers what its reader has had before that diff, which a replay may merge.
+            was_had = event.get("merged") and event["cut"] <= self.highest
+            expect("U10", size <= HOLD_ABOVE or was_had or event["cursor"].partition("~")[0] in self.released, where)
         for query in self.queries if is_snapshot else event.get("removed", ()):
             self.rows[query] = set()
         for query, change in event["changes"].items():

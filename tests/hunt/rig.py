@@ -84,10 +84,10 @@ def paused(*pids):
 
 
 @contextmanager
-def filtered(*rules):
-    """Has nft apply these rules to all that arrives. So run it in a network namespace of its own."""
+def filtered(*rules, hook="input"):
+    """Has nft apply these rules to all that arrives, or leaves. So run it in a network namespace of its own."""
     table = f"t{threading.get_ident()}"
-    text = f"table inet {table} {{ chain c {{ type filter hook input priority 0; {'; '.join(rules)}; }}; }}"
+    text = f"table inet {table} {{ chain c {{ type filter hook {hook} priority 0; {'; '.join(rules)}; }}; }}"
     subprocess.run(["nft", text], check=True)
     try:
         yield
