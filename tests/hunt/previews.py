@@ -167,8 +167,10 @@ class Run:
         ended |= self.settle()
         foretold = {(it["tenant"], it["query"]): (it["inserts"], it["deletes"]) for it in preview["queries"]}
         listed = {(it["tenant"], it["query"]) for it in preview.get("broken", [])}
+        undecided = {(it["tenant"], it["query"]) for it in preview.get("undecided", [])}
         counts.update(
             previews=1,
+            undecided=len(undecided),
             diffs=len(diffs),
             ended=len(ended),
             resumed=sum(key in waited and not self.waits(it) for key, it in known.items()),
@@ -183,15 +185,19 @@ class Run:
             # until it grows.
             beyond, quota = {key for key in own if key in listed - ended}, self.quotas[tenant]
             is_lowered, lost = quota < before[tenant], ended & set(own)
-            lists_too_many = beyond and (rows(ended) <= quota or not (is_lowered or lost))
-            lists_too_few = lost - listed or is_lowered and rows(ended | beyond) > quota
-            if lists_too_many or lists_too_few or any(diffs.get(key) != foretold.get(key) for key in set(own) - ended):
+            # Where it cannot tell which query the quota ends, it must name all that do end, in one list or the other.
+            doubted = undecided & set(own)
+            lists_too_many = beyond and (rows(ended) <= quota or not (is_lowered or lost or doubted))
+            lists_too_few = lost - listed - doubted or is_lowered and rows(ended | beyond | doubted) > quota
+            counted = set(own) - ended - (beyond if doubted else set())
+            if lists_too_many or lists_too_few or any(diffs.get(key) != foretold.get(key) for key in counted):
                 problems.append(
                     f"step {self.step}: {tenant}, whose quota goes from {before[tenant]} to {quota}:"
                     + "".join(
                         f"\n  {key[1]} of {it.views}, {len(it.answer)} "
                         f"rows{', waited' * (key in waited)}{', waits' * self.waits(it)}: "
-                        f"foretold {foretold.get(key)}{' and listed' * (key in listed)}, "
+                        f"foretold {foretold.get(key)}{' and listed' * (key in listed)}"
+                        f"{' and undecided' * (key in doubted)}, "
                         f"{'ended' if key in ended else f'got {diffs.get(key)}'}"
                         for key, it in own.items()
                     )
