@@ -174,9 +174,9 @@ with Cluster(FILES, "--retention", "5s") as cluster:
             cluster.register(tenant, name, rules)
     writers = [writer(source, 0.03 if source == "grants" else 0.3) for source in RELATIONS]
     with Loops(*writers, *(reader(host) for host in (1, 2, 3) * 3)):
-        with Loops(lambda dice: time.sleep(dice.uniform(0, 8)) or cluster.fault(dice), cluster.isolate, revise):
-            with Loops(cluster.restart):
-                time.sleep(SECONDS)
+        faults = [lambda dice: time.sleep(dice.uniform(0, 8)) or cluster.fault(dice), cluster.isolate, cluster.restart]
+        with Loops(*faults, revise):
+            time.sleep(SECONDS)
         cluster.settle()
         before = len(record)
         expect("I1d", wait_for(lambda: len(record) > before + 200, 90), "reads have not come back")

@@ -107,7 +107,7 @@ class Reader:
         self.queries, self.path = [f"{name}.{kind}" for kind in kinds], None
         self.rows, self.last, self.last_change, self.acked, self.highest = defaultdict(set), None, None, None, 0
         self.attempted, self.confirmed, self.editions, self.released = 0, 0, {}, set()
-        self.holds = bool(subscription)
+        self.holds, self.released_to = bool(subscription), 0
         for query in self.queries:
             cluster.ok(self.who, "PUT", f"/v1/queries/{query}", text(query.partition(".")[2]))
         self.target, self.acks = f"/v1/watch?queries={','.join(self.queries)}&", ("/v1/acks", {"queries": self.queries})
@@ -172,7 +172,7 @@ class Reader:
         if self.holds and not is_snapshot:
             size = sum(len(rows) for change in event["changes"].values() for rows in change.values())
             # A release also covers what its reader has had before that diff, which a replay may merge.
-            was_had = event.get("merged") and event["cut"] <= self.highest
+            was_had = event.get("merged") and event["cut"] <= max(self.highest, self.released_to)
             expect("U10", size <= HOLD_ABOVE or was_had or event["cursor"].partition("~")[0] in self.released, where)
         for query in self.queries if is_snapshot else event.get("removed", ()):
             self.rows[query] = set()
@@ -216,6 +216,7 @@ class Reader:
             expect("U17", status == 204, reply)
         else:
             self.released.add(notice["cursor"])
+            self.released_to = max(self.released_to, notice["since_cut"])
             status, reply = call(self.who, "POST", f"{self.path}/release", {k: notice[k] for k in ("after", "cursor")})
             expect("U10", status == 204, (reply, notice))
             counts["releases"] += 1
