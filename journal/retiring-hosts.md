@@ -43,6 +43,7 @@ in that catalog or a bystander, the cluster now goes on where 0.7.0 waited. It [
 
 - A blackout after which a host with a log server or a gateway stays off, or over half of the bystanders. If a disk of the cut log is replaced then, retired hosts must be drained beforehand, or waived.
 - A reboot beside a dead log host, before its server has moved. On three hosts it never moves.
+- The loss of two hosts of one log within twice `--move-after`. A shorter wait would move a log server at each reboot.
 - [Bug 150](bug-150-a-drain-beside-a-hung-disk.md). A newcomer has no predecessor on its machine, so a [note](resuming-by-a-note.md) does not help it.
 
 ## A standby that is read, and a gateway that is cut off
@@ -51,3 +52,17 @@ A standby took its inputs in batches of 100 ms even while it did a dead copy's w
 
 A gateway that was cut off kept its clients until it had heard no cut for 3 s. It now fails `/readyz` once two of the cut log's servers have not answered its pings for half a second. Clients ask that while they wait, and leave only for a gateway
 that is ready. To end its streams that soon would also end them at every stall of the cut log.
+
+## Figures
+
+[The benchmarks](../docs/benchmarks.md#failures) have the present ones. The machine's load was 120 to 240 on 32 cores, and up to three stories shared their four. No event was wrong in any run.
+Three stories were also played with the release build of 0e374977, from before these changes. The first was played in turn with the new build.
+
+| story | before | the target | what changes it |
+|---|---|---|---|
+| `dead-then-restart --hosts 3` | no end within 15 s, in three of three | 2 s, met | the [note](resuming-by-a-note.md). With that alone, one run took 1.8 s |
+| `degraded`, the median, one run | 71 ms, against 18 ms before the loss | 20 ms, missed | standbys that stop batching. The zone's gateway and log server now move too, and the two were not measured apart |
+| `zone-cut`, one run | 3.6 s | 1 s, missed | the gateway's `/readyz` |
+
+`churn --seed 2` misses its target. It loses two hosts of one log 20 s apart, before the first one's server moves. No other seed was played.
+`dead-then-roll --hosts 3` was not played: by reading, no host becomes stoppable, as before. Only the Python client was timed, and the stories' losses of power keep the page cache. The simulation's do not.
