@@ -36,19 +36,19 @@ stayed away for two retentions, changed their queries, released diffs and ordere
 That filter shows a limit. A log server that can dial its mates, and that nobody can dial, goes on leading. Its sources then took no write for the 35 s that were tried.
 
 ## The new mechanisms
-Most were read or tried before they were merged. Reading found five faults, and running found three.
+Most were read or tried before they were merged. Reading found four faults, and running found three.
 
 | subject | what was tried | outcome |
 |---|---|---|
 | A provisional id (552) | Read. Then the driver above, with readers that break off after such a diff, and evaluators that lose their disks. | To resume from it first meant `acked`, which another reader may have moved. Then bug 736. Both are fixed. |
 | 580, 615, 650, 720 to 722, 351 | Read. For 615, a query of a paused program was deleted or broken while its tenant's other queries went on. | Nothing. The driver cannot shorten `tenant_lag`, so it did not reach 580. |
 | [Resuming by a note](resuming-by-a-note.md) | Eight ways of putting back or deleting some files, with small and large writes, beside a dead mate and a voucher that lacked the last writes. Kills in turn and in pairs, under load. | Every damaged folder waited, and no position was used twice. By reading: a note could cover a log whose term was not durable yet, and a kill during a resumption left no note. Both are fixed. |
-| [Retiring hosts](retiring-hosts.md) | Its model was read against the code. Then four runs of two minutes on five hosts, with kills, pauses, returns, restarts of all, and `scale`. | The model had a source as one node. But two servers that are in touch need not include the leader, which alone admits gateways and tells of writes. Now all three must be. The runs passed. |
+| [Retiring hosts](retiring-hosts.md) | Its model was read against the code. Then four runs of two minutes on five hosts, with kills, pauses, returns, restarts of all, and `scale`. | The model had a source as one node. But two servers that are in touch need not include the leader, which alone admits gateways and tells of each write before it answers. That was not reproduced. Now all three must be. The runs passed. |
 | Reads | 42 queries with parameters, and pages in four orders, against `ask` at the same cursor. That was with kills, pauses, failed programs, revisions, an added column, a reshard and a restore. | Over 15,000 pages were right and fresh. A read that made a symbol of over 1 MiB left it out, where a query ends; that is fixed. An acknowledgement may name a query with parameters, to no effect. |
 | Views in place, small groups of intervals | 19 queries against an oracle, while groups grew and shrank across the sizes at which they are sorted, and keys came to need 64 bits. | Right. |
 | Busy copies, resting standbys, programs that sleep | 26 programs behind relays, with storms and a trickle, while programs, relays, evaluators and log servers were killed and paused. Six runs of a minute. | Every diff was exact. |
 | Reports through shared memory | A log server's open files were counted, with 200 programs. | 2,161, where `up` had asked for 2,000 and 1,749 were in use before. That would have brought back bug 559, so reports went back to the socket. |
-| The beat, the witness's open file | Read. | Nothing. No crowd of writers was tried. |
+| The beat, the witness's open file | Thirty writers beside a write and a read of 300,000 rows, with `--wait` at 0 s, 50 ms and an hour. The witnesses' files were deleted meanwhile. | Each acknowledged row came once, and the files were written anew. |
 
 **A wrong guess.** Only a source's leader tells the cut log of each new position, so one that alone is cut off from it should have held its diffs back. It did not, as its followers' gossip has the position too.
 
