@@ -17,7 +17,29 @@ That storm used 8.6 CPU seconds and needed 1.9. Its last diff took 1.24 to 1.65 
 - **A copy that is read claims its host's cores** while it has large work, by a shared lock on the folder of sockets. Unread standbys then defer all their work, under the old rule: while under a third of the cores is idle, and for 2 to 4 s at most.
 - **Idle time** is that of the process's own cores, or what its cgroup leaves of its quota. The latter was not run.
 - **A reader wakes the standby** once the other copy has been out of reach for 300 ms. A resting standby would otherwise never get ahead of a paused first copy.
+- **A copy that only lacks a core cannot say so.** So while its own host's cores are claimed, a reader gives a program's copy 400 ms more. This came after the runs below.
 - **An evaluator answers a gateway's probe** with its slowest stream. While a view lags at both copies, a paused evaluator is therefore left after 400 ms of silence, and not after 100.
+
+## What it gains
+`bench/storms --timeline ledger`, at scale 1 with 12 s of traffic, on 32 cores that also ran the clients, without the oracle. The builds took turns, three times each, and the output of the first run of a1e9ee28 was lost.
+The new one also has [chunks of one tenant](chunks-of-one-tenant.md), which save `ledger` under 0.2 of its 8 CPU seconds. Every check held.
+
+| | a1e9ee28 | with both |
+|---|---|---|
+| the storm's last diff | 1.90, 1.85 s | 1.53, 1.76, 1.74 s |
+| its restore's | 2.10, 1.90 s | 1.37, 1.44, 1.43 s |
+| changes of copy in the storm: by gateways | 18, 18 | 0, 8, 0 |
+| by first copies, among programs and logs | 545, 720 | 534, 257, 476 |
+| by standbys, likewise | 2,075, 1,767 | 220, 256, 222 |
+| the standbys' cores during the restore | 4 to 13 | 1 to 4, and up to 8 at its ends |
+| outside storms: median; p99 | 133, 296; 411, 777 ms | 124, 232, 187; 358, 574, 490 ms |
+| the longest acknowledgement | 1.0, 1.1 s | 0.8, 0.9, 2.1 s |
+| peak memory | 10.4, 9.9 GiB | 9.2, 9.2, 9.2 GiB |
+
+One run of `freight`, before views were read in place, went from 8.4 to 4.9 s, and its restore from 5.6 to 2.0 s. After the first 1.3 s, one tenant's queries were all that the storm waited for.
+
+**The aims of 1 s and of no change of copy are missed.** In `ledger`, the storm's programs begin 0.1 to 0.3 s after the write was due, and take 0.4 s. The evaluators then have 13 to 19 cores for 0.4 s, and end with a tail of 0.5 s.
+No first evaluator's own thread is full meanwhile. The clients and the gateways take 11 of the machine's cores outside storms, and the clients stall for 0.1 s at their p99.
 
 ## Weighed, and not built
 - **Asking whether a copy is busy, with the probe.** The answer of each hop depends on that of the hop before, and probes are 200 ms apart, so a chain of six would learn too late.

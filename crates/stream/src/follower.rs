@@ -67,6 +67,8 @@ const BUSY_LASTS: Duration = BUSY_INTERVAL.saturating_mul(3);
 /// Its grace meanwhile: for a first copy's reader, and for a standby that nobody reads. That outlasts a deferral.
 const BUSY_GRACE: Duration = Duration::from_secs(1);
 const STANDBY_BUSY_GRACE: Duration = Duration::from_secs(8);
+/// A program's copy that misses a lead has this much longer if the reader's host is in a storm. It may only be waiting for a core.
+const STORM_GRACE: Duration = Duration::from_millis(400);
 /// Once a copy has been out of reach for this long, the others are woken.
 const WAKE_AFTER: Duration = Duration::from_millis(300);
 /// The other copies are probed this often even without silence, which finds a copy that sends but lags.
@@ -143,6 +145,8 @@ pub(crate) struct Follower {
     response_expected_until: Instant,
     /// Until when the copy being read counts as busy.
     busy_until: Instant,
+    /// The end of its last [`STORM_GRACE`], and the frontier at which that began.
+    storm_grace: (Instant, Frontier),
     probed: Instant,
     /// The reader's frontier at the last probe, and at the one before. By the time of an answer it is often further.
     frontiers_at_probes: [Frontier; 2],
@@ -227,6 +231,7 @@ impl Follower {
             short_timeout_until: Instant::START,
             response_expected_until: Instant::START,
             busy_until: Instant::START,
+            storm_grace: (Instant::START, None),
             probed: Instant::START,
             frontiers_at_probes: [None; 2],
             candidate: None,
@@ -324,7 +329,7 @@ impl Follower {
     fn excused_until(&self, candidate: &Candidate) -> Instant {
         let grace = if self.is_of_standby { STANDBY_BUSY_GRACE } else { BUSY_GRACE };
         let is_patient = self.current == 0 && (self.is_unread_standby() || !self.is_of_standby);
-        if is_patient { self.busy_until.min(candidate.due + grace) } else { Instant::START }
+        if is_patient { self.busy_until.min(candidate.due + grace).max(self.storm_grace.0) } else { Instant::START }
     }
 
     /// Logs a change of copy once the new one has sent a cut, so that failed attempts leave no lines.
@@ -447,6 +452,15 @@ impl Follower {
             return false;
         }
         let now = io.now();
+        let is_due = |it: &Candidate| now >= it.lead.deadline && frontier < Some(it.lead.progress);
+        if self.candidate.as_ref().is_some_and(is_due)
+            && matches!(self.publisher, Publisher::Program(_))
+            && self.storm_grace.1 != frontier
+            && now >= self.storm_grace.0
+            && io.are_cores_claimed()
+        {
+            self.storm_grace = (now + STORM_GRACE, frontier);
+        }
         let is_excused = self.candidate.as_ref().is_some_and(|candidate| now < self.excused_until(candidate));
         let outcome = |it: &Candidate| match it.lead.check(now, |&upper| usize::from(frontier < Some(upper))) {
             Outcome::Missed(_) if is_excused => Outcome::Pending,
@@ -693,16 +707,18 @@ pub(crate) mod tests {
     }
 
     fn following(copies: Vec<NodeId>) -> Follower {
-        let (publisher, names) = (Publisher::Cuts, vec![String::new(); copies.len()]);
+        let (publisher, names) =
+            (Publisher::Program(cutwater_topology::ProgramId(0)), vec![String::new(); copies.len()]);
         Follower::new(Input { publisher, copies, names, selections: Vec::new(), standby: false, slack: Duration::ZERO })
     }
 
     /// How long a follower stays with a copy that falls silent after cuts at this interval, while the other goes on.
-    fn stays_for(interval: Duration) -> Duration {
+    fn stays_for(interval: Duration, is_in_storm: bool) -> Duration {
         let mut world = World::new(0);
         let [reader, copies @ ..] = ["reader", "first", "second"].map(|name| world.add(name, |_| Ok(IdleRole)));
         let mut follower = following(copies.into());
         world.with(reader, |_: &mut IdleRole, io| follower.resubscribe(io, FRONTIER));
+        world.with(copies[0], |_: &mut IdleRole, io| io.claim_cores(is_in_storm));
         for _ in 0..3 {
             world.run_for(interval);
             world.with(reader, |_: &mut IdleRole, io| follower.on_frame(io.now(), 0, false));
@@ -723,8 +739,51 @@ pub(crate) mod tests {
 
     #[test]
     fn a_silent_copy_is_left_sooner_if_its_cuts_were_flowing() {
-        assert_eq!(stays_for(SHORT_TIMEOUT.silence / 2), SHORT_TIMEOUT.silence + SHORT_TIMEOUT.grace);
-        assert_eq!(stays_for(SHORT_TIMEOUT.silence * 2), NORMAL_TIMEOUT.silence + NORMAL_TIMEOUT.grace);
+        assert_eq!(stays_for(SHORT_TIMEOUT.silence / 2, false), SHORT_TIMEOUT.silence + SHORT_TIMEOUT.grace);
+        assert_eq!(stays_for(SHORT_TIMEOUT.silence * 2, false), NORMAL_TIMEOUT.silence + NORMAL_TIMEOUT.grace);
+    }
+
+    #[test]
+    fn a_silent_copy_is_left_a_little_later_in_a_storm() {
+        let [calm, storm] = [false, true].map(|is_in_storm| stays_for(SHORT_TIMEOUT.silence / 2, is_in_storm));
+        assert_eq!(storm, calm + STORM_GRACE);
+    }
+
+    impl Role for crate::Outlet {
+        fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+            let is_wake =
+                matches!(&event, Event::Received(it) if matches!(cutwater_runtime::decode(it), Ok(Request::Wake)));
+            if is_wake { self.handle(io, link, event) } else { Ok(()) }
+        }
+
+        fn poll(&mut self, _: &mut dyn Io) -> Result<Instant, Fatal> {
+            Ok(Instant::NEVER)
+        }
+    }
+
+    /// Whether the second copy counts as read, a second after the cuts have stopped at both.
+    fn wakes(is_first_answering: bool, is_unread_standby: bool) -> bool {
+        let mut world = World::new(0);
+        let reader = world.add("reader", |_| Ok(IdleRole));
+        let copies = ["first", "second"].map(|name| world.add(name, |_| Ok(crate::Outlet::default())));
+        let mut follower = Follower { is_of_standby: is_unread_standby, ..following(copies.into()) };
+        for step in 0..100 {
+            world.with(reader, |_: &mut IdleRole, io| {
+                follower.resubscribe(io, FRONTIER);
+                (step < 3).then(|| follower.on_frame(io.now(), 0, false));
+                for copy in usize::from(!is_first_answering)..2 {
+                    follower.on_extent(io.now(), copy, None, FRONTIER);
+                }
+                follower.poll(io, FRONTIER, true);
+            });
+            world.run_for(Duration::from_millis(10));
+        }
+        world.with(copies[1], |outlet: &mut crate::Outlet, io| outlet.is_read(io.now()))
+    }
+
+    #[test]
+    fn a_standby_is_woken_only_by_a_reader_that_is_waited_for_and_cannot_reach_the_first_copy() {
+        assert_eq!([wakes(false, false), wakes(true, false), wakes(false, true)], [true, false, false]);
     }
 
     /// The seconds of a minute in which a follower fails over, given how many milliseconds late the first copy is at
