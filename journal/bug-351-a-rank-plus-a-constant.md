@@ -1,7 +1,5 @@
 # Bug 351: a limit on a count plus a constant is quadratic
 
-Fixed, unless the rule has other arithmetic that may overflow.
-
 **Found by** an independent test of the core.
 
 **How it showed.** One write of 6,000 scores ended this query at the default quota `rows`, though the manual names its form as cheap. A program has the same relation in its plan but does not store it, and answered at that size.
@@ -24,7 +22,8 @@ with the fault of the fix of [bug 350](bug-350-a-rank-in-a-constant-group.md). O
 | `n = count : …, r = n + 1, r < 4` | 45 | 21 | 51 |
 | `n = count : …, r = n, r < 4` | 52 | 21 | 52 |
 
-**What is left.** With `s + 1 > 5` beside the limit, the rule is quadratic, as in 0.6.0. Limit the bare count there, and add the constant in the head.
+**Other arithmetic.** With `s + 1 > 5` beside the limit, the rule stayed quadratic in 0.7.0, as the case of that sum hid the limit. Such a case is of no use without its clause's suspicion.
+So in a query, its count is now demanded only while the suspicion holds (`put_off_demands`). That takes rows away, and adds one literal. While some `s + 1` does overflow, the case is quadratic as before.
 
-**The tests.** `tests/system/language/test_a_rank_plus_a_constant_is_cheap.py`, which was seen to fail with ccd38e1d, and has what is left as an expected failure. `engine/tests/delta/intervals.rs` has the overflow,
+**The tests.** `tests/system/language/test_a_rank_plus_a_constant_is_cheap.py`, which was seen to fail with ccd38e1d. `engine/tests/delta/intervals.rs` has the overflow,
 and `tests/system/quotas/test_many_small_ranks_fit.py` the small queries.

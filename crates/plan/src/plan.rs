@@ -120,9 +120,14 @@ impl Relation {
         self.name.contains("#long")
     }
 
-    /// Whether it is a *prefilter*: one of those two, or an aggregate's demand. It only spares work, and other rules repeat its conditions.
+    /// Whether planning has added it, to hold the groups of an aggregate that its rule can ask about.
+    pub fn is_demand(&self) -> bool {
+        self.name.contains("#demand")
+    }
+
+    /// Whether it is a *prefilter*: one of those three. It only spares work, and other rules repeat its conditions.
     pub fn is_prefilter(&self) -> bool {
-        self.is_suspicion() || self.is_of_long_ranges() || self.name.contains("#demand")
+        self.is_suspicion() || self.is_of_long_ranges() || self.is_demand()
     }
 }
 

@@ -14,9 +14,7 @@ NETWORK = 'sources.s.schema = "s.dl"\nviews.score = { from = "s.score", public =
     "rule",
     [
         pytest.param(PLUS, marks=pytest.mark.bug(351)),
-        pytest.param(
-            PLUS.replace("r <= 3", "r <= 3, s + 1 > 5"), marks=pytest.mark.known_issue(351, match="has ended")
-        ),
+        pytest.param(PLUS.replace("r <= 3", "r <= 3, s + 1 > 5"), marks=pytest.mark.bug(351)),
         BARE,
     ],
     ids=["trigger", "beside-other-arithmetic", "control"],

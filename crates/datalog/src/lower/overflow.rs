@@ -59,7 +59,7 @@ impl Lowering<'_> {
         clauses: impl Iterator<Item = (&'c Clause, Range<usize>)>,
         files: &[File],
     ) -> Result<Option<RelationId>, Problem> {
-        let (mut errors, first_rule) = (None, self.rules.len());
+        let (mut errors, first_rule, mut beside_ranks) = (None, self.rules.len(), Vec::new());
         // These rules are none of the author's, so they take nothing from what the text may use.
         (self.budget, self.most_rules) = (Budget::for_errors(self.limits), usize::MAX);
         for (rank, (clause, flat_rules)) in
@@ -84,19 +84,35 @@ impl Lowering<'_> {
             let is_mixed = cases.iter().any(|case| !case.sums.is_empty() && !case.overflows.is_empty());
             let is_suspected =
                 clause.computes() && !(cases.len() == 1 && self.is_as_cheap_as_a_suspicion(clause, flat_rules.clone()));
+            let has_rank = self.is_query && self.rules[flat_rules.clone()].iter().any(is_ranked);
             let suspicion = is_suspected.then(|| self.derive_suspicion(flat_rules, is_mixed)).transpose()?;
             let types = self.types.clone();
             for mut case in cases {
                 self.types.clone_from(&types);
-                case.overflows.extend(suspicion.clone().filter(|_| !case.overflows.is_empty()).map(Literal::Present));
+                let (suspicion, first) = (suspicion.clone().filter(|_| !case.overflows.is_empty()), self.rules.len());
+                case.overflows.extend(suspicion.clone().map(Literal::Present));
                 let overflow = self.derive_case(case)?;
+                beside_ranks.extend(suspicion.filter(|_| has_rank).map(|it| (first..self.rules.len(), it)));
                 self.emit(head.clone(), vec![Literal::Present(overflow)])?;
             }
         }
         if let Some(errors) = errors {
-            self.share_relations(first_rule, errors);
+            let shared = self.share_relations(first_rule, errors);
+            beside_ranks.into_iter().for_each(|(rules, suspicion)| self.put_off_demands(rules, &suspicion, &shared));
         }
         Ok(errors)
+    }
+
+    /// A case may hide the limit of its clause's rank, and would then pair every row with every row. So it demands none without
+    /// its suspicion. To make that a rank too would take more memory in a small group.
+    fn put_off_demands(&mut self, rules: Range<usize>, suspicion: &Atom, shared: &BTreeSet<RelationId>) {
+        for rule in
+            self.rules[rules].iter_mut().filter(|rule| !is_ranked(rule) && !shared.contains(&rule.head.relation))
+        {
+            if self.relations[rule.head.relation.0].is_demand() {
+                rule.body.insert(0, Literal::Present(suspicion.clone()));
+            }
+        }
     }
 
     /// Whether that is so of a clause's only case: if it joins nothing, or if the suspicion would have the same join.
@@ -177,8 +193,8 @@ impl Lowering<'_> {
     }
 
     /// Makes the rules from `first` on read an earlier relation, in place of one that planning has added with the same rule.
-    /// So the rows of an aggregate are derived once.
-    fn share_relations(&mut self, first: usize, errors: RelationId) {
+    /// So the rows of an aggregate are derived once. Returns the relations that have come to be shared.
+    fn share_relations(&mut self, first: usize, errors: RelationId) -> BTreeSet<RelationId> {
         let (mut known, mut same) = (HashMap::new(), HashMap::new());
         for (at, Rule { head, body, variables, .. }) in self.rules.iter_mut().enumerate() {
             for atom in body.iter_mut().filter_map(Literal::atom_mut) {
@@ -193,7 +209,12 @@ impl Lowering<'_> {
                 same.extend((at >= first).then_some((head.relation, earlier)));
             }
         }
+        same.into_iter().filter(|(later, earlier)| later != earlier).map(|(_, earlier)| earlier).collect()
     }
+}
+
+fn is_ranked(rule: &Rule) -> bool {
+    rule.body.iter().any(|it| matches!(it, Literal::Aggregate(it) if matches!(it.fold, Fold::Nth { .. })))
 }
 
 impl Case {

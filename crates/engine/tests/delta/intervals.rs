@@ -95,6 +95,7 @@ fn the_first_three_take_few_rows_however_their_limit_is_written() {
     let bodies = [
         "step(g, s), r = 1 + count : { step(g, t), t > s }, r <= 3",
         "step(g, s), count : { step(g, t), t > s } + 1 <= 3",
+        "step(g, s), r = 1 + count : { step(g, t), t > s }, r <= 3, s + 1 > 5",
     ];
     for body in bodies {
         let budget = Budget { rows: 200, work: 1_000_000, ..Budget::default() };
@@ -109,6 +110,15 @@ fn a_rank_in_the_group_of_another_constant_is_not_confined() {
     let mut tenant =
         tenant_with(Budget::default(), "s: number", "answer(s) :- step(0, s), count : { step(1, t), t > s } < 3.");
     assert_eq!(write(&mut tenant, STEP, ["+0,1", "+0,9", "+1,5"]), ["0: +1 +9"]);
+}
+
+#[test]
+fn other_arithmetic_beside_a_rank_is_an_error_only_among_the_first() {
+    let rule = "answer(s) :- step(g, s), r = 1 + count : { step(g, t), t > s }, r <= 2, s - 1 > 5.";
+    let mut tenant = tenant_with(Budget::default(), "s: number", rule);
+    assert_eq!(write(&mut tenant, STEP, ["+0,7", "+0,8"]), ["0: +7 +8"]);
+    assert_eq!(write(&mut tenant, STEP, [format!("+0,{}", i64::MIN)]), NOTHING);
+    assert!(write(&mut tenant, STEP, ["-0,8"])[0].contains("does not fit"));
 }
 
 #[test]
