@@ -35,4 +35,11 @@ A page's token is its last row, as bytes that sort. An offset would skip or repe
 
 The ordered answer is outside the engine, and is brought up to date from the history by the next read. Keeping it at each diff would have charged the diffs for the reads, and copies that had served other reads would have differed in memory.
 
-A page of a query *with* parameters still costs all its rows for those arguments. To go through a view in order and check each row costs 50 checks divided by the share that passes, which is no better at one in eight.
+A query *with* parameters has no answer to keep. Its long results are kept with the hashes of the keys that were searched, and stand until a row with such a key changes.
+
+| other option | why not |
+|---|---|
+| Serve later pages at the first page's cut | They would not be fresh. |
+| Keep a result until any of its views changes | Beside writes it would never be used. |
+| Go through a view in order, and check each row | That costs 50 checks divided by the share that passes, and a further index of each view in each order. |
+| Materialise the query for those arguments | Its rows would count in the tenant's verdicts at one copy, and not at the other. |

@@ -62,7 +62,7 @@ pub use self::{
     cache::Interest,
     public::{Pin, PublicView, Published},
     query::Rules,
-    read::{ReadError, ReadLimits},
+    read::{ReadError, ReadLimits, Searched},
     rebuild::Basis,
     splitting::difference,
 };

@@ -1,5 +1,7 @@
 //! Queries with parameters, which are solved for each read.
 
+use std::collections::BTreeSet;
+
 use cutwater_datalog::{
     compile_query,
     random::Case,
@@ -12,7 +14,7 @@ use fastrand::Rng;
 
 use super::*;
 
-const AMPLE: ReadLimits = ReadLimits { work: 1 << 26, bytes: 1 << 30 };
+const AMPLE: ReadLimits = ReadLimits { work: 1 << 26, bytes: 1 << 30, notes_keys_after: 0 };
 const CASES: u64 = 1500;
 
 /// The rows of query 0, and the work that they took.
@@ -109,6 +111,33 @@ fn random_reads_equal_the_reference() {
 }
 
 #[test]
+fn a_read_has_the_same_rows_until_a_key_that_it_has_searched_for_changes() {
+    let rules = ".param user: symbol, least: number
+        answer(b) :- link(user, b), !score(b, least), !link(cat(b, \"!\"), _).
+        answer(c) :- answer(b), link(b, c).";
+    let (mut tenant, mut rng) = (tenant_with(Budget::default(), "x: symbol", rules), Rng::with_seed(1));
+    let (arguments, mut present, mut untouched) = (["n0".into(), Value::Number(-1)], BTreeSet::new(), 0);
+    for _ in 0..3000 {
+        let searched = tenant.read(QueryId(0), (&arguments, 0), &mut { AMPLE }, &mut |_| {}).unwrap().unwrap();
+        let [a, b] = [(); 2].map(|()| rng.u8(..6));
+        let (view, row) = match rng.u8(..4) {
+            0 => (SCORE, format!("n{a},{}", i64::from(b % 2) - 1)),
+            1 => (LINK, format!("n{a}!,x")),
+            _ => (LINK, format!("n{a},n{}", (a + 1 + b % 2) % 6)),
+        };
+        let sign = if present.insert(row.clone()) || !present.remove(&row) { '+' } else { '-' };
+        let (before, change) = (rows(&tenant, &arguments), changes([format!("{sign}{row}")]));
+        tenant.change(view, &change);
+        commit(&mut tenant);
+        if !searched.is_touched_by(view, &change) {
+            assert_eq!(rows(&tenant, &arguments), before, "{sign}{row}");
+            untouched += 1;
+        }
+    }
+    assert!(untouched > 1000, "{untouched}");
+}
+
+#[test]
 fn a_recursive_check_costs_only_what_its_arguments_reach() {
     let rules = ".param user: symbol, doc: symbol
         .decl within(a: symbol, b: symbol)
@@ -174,7 +203,10 @@ fn an_overflow_fails_only_the_read_that_meets_it() {
 fn a_runaway_read_ends_at_its_limits() {
     let tenant = tenant_with(Budget::default(), "n: number", ".param n: number answer(n). answer(i + 1) :- answer(i).");
     for (work, bytes, error) in [(10_000, 1 << 30, ReadError::Work), (1 << 30, 10_000, ReadError::Memory)] {
-        assert_eq!(tenant.read(QueryId(0), (&[0.into()], 0), &mut ReadLimits { work, bytes }, &mut |_| {}), Err(error));
+        assert_eq!(
+            tenant.read(QueryId(0), (&[0.into()], 0), &mut ReadLimits { work, bytes, ..AMPLE }, &mut |_| {}).err(),
+            Some(error)
+        );
     }
 }
 

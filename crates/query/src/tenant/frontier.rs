@@ -161,7 +161,7 @@ impl Tenant {
     }
 
     fn lend_engine(&mut self, backlog: &Backlog, mut input: TaskInput, output: TaskOutput) -> Step {
-        input.replayed = backlog.replayed;
+        (input.replayed, input.lists) = (backlog.replayed, self.lists.take());
         let mut engine = self.state.start();
         self.departures.tell(&mut engine);
         Step::Task(Box::new(Task::new(self.id, engine, backlog.interests.clone(), input, output)))

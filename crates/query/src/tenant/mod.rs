@@ -13,6 +13,7 @@ mod ending;
 mod fork;
 mod frontier;
 mod kept;
+mod lists;
 mod mode;
 mod order;
 mod pages;
@@ -97,6 +98,7 @@ pub(crate) struct Tenant {
     pending_reads: Reads,
     saves: Reads,
     orders: pages::Orders,
+    lists: Option<Box<lists::Lists>>,
     /// Whether its last task was for pages.
     has_read_pages: bool,
     pub(crate) suspensions: Suspensions,
@@ -182,6 +184,7 @@ impl Tenant {
             pending_reads: BTreeMap::new(),
             saves: BTreeMap::new(),
             orders: Default::default(),
+            lists: None,
             has_read_pages: false,
             suspensions: Suspensions::default(),
             pins: Pins::default(),

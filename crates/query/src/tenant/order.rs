@@ -94,6 +94,23 @@ impl Order {
         rows.push_values(Sign::Insert, values);
     }
 
+    /// Picks the page of a read from rows in any order. It holds one more than that has.
+    pub(super) fn select(&self, read: &Read, rows: &Changes) -> Page {
+        let (mut least, mut key) = (BinaryHeap::<Vec<u8>>::new(), Vec::new());
+        for_each_row(rows, |_, row| {
+            self.encode(row, &mut key);
+            if read.after.as_ref().is_some_and(|after| key[..] <= after[..]) {
+            } else if least.len() <= limit(read) {
+                least.push(key.clone());
+            } else if let Some(mut greatest) = least.peek_mut().filter(|greatest| key < **greatest) {
+                std::mem::swap(&mut *greatest, &mut key);
+            }
+        });
+        let mut keys = least.into_vec();
+        keys.sort_unstable();
+        self.page(read, keys.iter().map(Vec::as_slice))
+    }
+
     /// The page of a read, given the keys beyond its place, in order.
     fn page<'k>(&self, read: &Read, mut keys: impl Iterator<Item = &'k [u8]>) -> Page {
         let (mut rows, mut last) = (ChangesBuilder::default(), None);
@@ -110,36 +127,6 @@ fn limit(read: &Read) -> usize {
 fn between(last: &[u8], next: &[u8]) -> Bytes {
     let length = LONG_KEY_BYTES.max(last.iter().zip(next).take_while(|(a, b)| a == b).count() + 1);
     Bytes::copy_from_slice(if length < last.len().min(next.len()) { &next[..length] } else { last })
-}
-
-/// Picks a page from rows that come in any order. It holds one more than that has.
-pub(super) struct Selection<'r> {
-    order: Order,
-    read: &'r Read,
-    least: BinaryHeap<Vec<u8>>,
-    key: Vec<u8>,
-}
-
-impl<'r> Selection<'r> {
-    pub(super) fn new(order: Order, read: &'r Read) -> Self {
-        Selection { order, read, least: BinaryHeap::new(), key: Vec::new() }
-    }
-
-    pub(super) fn offer(&mut self, row: &[Value]) {
-        self.order.encode(row, &mut self.key);
-        if self.read.after.as_ref().is_some_and(|after| self.key[..] <= after[..]) {
-        } else if self.least.len() <= limit(self.read) {
-            self.least.push(self.key.clone());
-        } else if let Some(mut greatest) = self.least.peek_mut().filter(|greatest| self.key < **greatest) {
-            std::mem::swap(&mut *greatest, &mut self.key);
-        }
-    }
-
-    pub(super) fn finish(self) -> Page {
-        let mut keys = self.least.into_vec();
-        keys.sort_unstable();
-        self.order.page(self.read, keys.iter().map(Vec::as_slice))
-    }
 }
 
 /// A whole answer in one order, so that a page costs only its own rows.
@@ -183,7 +170,7 @@ impl OrderedAnswer {
     }
 }
 
-pub(super) fn for_each_row(changes: &Changes, mut visit: impl FnMut(Sign, &[Value])) {
+fn for_each_row(changes: &Changes, mut visit: impl FnMut(Sign, &[Value])) {
     changes.for_each(|sign, row| visit(sign, &SmallVec::<[_; 8]>::from_iter(row.values())));
 }
 
@@ -210,9 +197,7 @@ mod tests {
             for limit in [1, 4, 66] {
                 let mut read = Read { limit: Some(limit), ..Read::default() };
                 for wanted in expected.chunks(limit as usize) {
-                    let mut selection = Selection::new(order.clone(), &read);
-                    rows.iter().for_each(|row| selection.offer(row));
-                    let (selected, Page { rows, next }) = (selection.finish(), ordered.page(&read));
+                    let (selected, Page { rows, next }) = (order.select(&read, &answer), ordered.page(&read));
                     assert_eq!((&selected.rows, &selected.next), (&rows, &next));
                     assert!(rows.iter().flat_map(|(_, row)| row.values()).eq(wanted.concat()));
                     read.after = next;

@@ -1,6 +1,6 @@
 //! Serves the reads of single queries at their tenant's cut, in tasks that do nothing else.
 //!
-//! A query with parameters is solved for each read. Of any other, a long answer is kept [in order](OrderedAnswer) once a page of it has been
+//! A query with parameters is solved for each read, unless one of its [lists](super::lists) stands. Of any other, a long answer is kept [in order](OrderedAnswer) once a page of it has been
 //! asked for. The next read brings that up to date from the history, so a diff costs no more for it, and no verdict depends on it.
 //!
 //! Diffs come first: a tenant that has cuts to apply does that after each such task, and one that is too long goes to the pool.
@@ -19,12 +19,13 @@ use cutwater_protocol::{
     Cut, QueryId,
     read::{Read, ReadRefusal, SortColumn},
 };
-use cutwater_rows::{Type, Value};
+use cutwater_rows::{ChangesBuilder, Sign, Type, Value};
 use cutwater_tenant::{ReadError, ReadLimits, Tenant as Engine};
 
 use super::{
     Tenant,
-    order::{Order, OrderedAnswer, Page, Selection, for_each_row},
+    lists::Lists,
+    order::{Order, OrderedAnswer, Page},
 };
 use crate::events::{TenantEvent, WatchKey};
 
@@ -36,6 +37,8 @@ const TASK_READS: usize = 64;
 const TASK_WORK: u64 = 2_000_000;
 /// A shorter answer is gone through for each page.
 const ORDERED_BYTES: usize = cutwater_runtime::kib(4);
+/// The same for the rows of a query with parameters that take less work.
+const LIST_WORK: i64 = 50_000;
 /// So many bytes of rows are put in order for a unit of work.
 const SORTED_BYTES_PER_WORK: usize = 2;
 /// What a row of a page costs.
@@ -88,8 +91,9 @@ impl Tenant {
             }
         }
         let (work, bytes) = (self.quotas.work.min(READ_WORK) as i64, self.quotas.memory.min(READ_BYTES) as i64);
-        let (rules, limits) =
-            (query.text.as_ref().expect("a live query has rules").rules.clone(), ReadLimits { work, bytes });
+        let notes_keys_after = if read.limit.is_some() && self.staged_ahead.is_none() { LIST_WORK } else { i64::MAX };
+        let rules = query.text.as_ref().expect("a live query has rules").rules.clone();
+        let limits = ReadLimits { work, bytes, notes_keys_after };
         pages.waiting.push_back(Wanted { watch, query: id, read, rules, answer_bytes: query.answer_bytes, limits });
     }
 
@@ -106,22 +110,28 @@ impl Tenant {
     }
 
     pub(crate) fn has_orders(&self) -> bool {
-        self.orders.kept.len() + self.orders.retired.len() > 0
+        self.orders.kept.len() + self.orders.retired.len() > 0 || self.lists.is_some()
     }
 
     /// Gives up the ordered answers that nobody has read since a cut, and then the oldest, until the rest fit. Returns what is to be freed.
     pub(crate) fn retire_orders(&mut self, since: Cut) -> Vec<OrderedAnswer> {
         let mut newest = Vec::from_iter(std::mem::take(&mut self.orders.kept));
         newest.sort_by_key(|&(_, (cut, _))| std::cmp::Reverse(cut));
-        let mut room = self.quotas.memory as usize;
+        let (mut room, queries) = (self.quotas.memory as usize, &self.queries);
+        let mut has_room = |query, cut, bytes| {
+            let stays = cut >= since && bytes <= room && queries.get(&query).is_some_and(|it| it.failure.is_none());
+            room -= if stays { bytes } else { 0 };
+            stays
+        };
         for (order, (cut, answer)) in newest {
-            if cut >= since && answer.bytes <= room && self.live(order.0).is_some() {
-                room -= answer.bytes;
+            if has_room(order.0, cut, answer.bytes) {
                 self.orders.kept.insert(order, (cut, answer));
             } else {
                 self.orders.retired.push(answer);
             }
         }
+        self.orders.retired.extend(self.lists.iter_mut().flat_map(|lists| lists.retire(&mut has_room)));
+        self.lists.take_if(|lists| lists.is_empty());
         std::mem::take(&mut self.orders.retired)
     }
 }
@@ -136,11 +146,16 @@ impl Pages {
     }
 
     /// Serves the reads, as far as the task's work goes. Returns false if that needs more than the `fuel`.
-    pub(super) fn serve(&mut self, engine: &Engine, cut: Cut, fuel: u64) -> io::Result<bool> {
+    pub(super) fn serve(
+        &mut self,
+        (engine, lists): (&Engine, &mut Option<Box<Lists>>),
+        cut: Cut,
+        fuel: u64,
+    ) -> io::Result<bool> {
         while let Some(wanted) = self.waiting.pop_front_if(|_| self.work < TASK_WORK) {
             let fuel = fuel.saturating_sub(self.work);
             let page = match engine.signature(wanted.query) {
-                Some(signature) => self.solve(&wanted, (engine, cut), signature, fuel).transpose(),
+                Some(signature) => self.solve(&wanted, (engine, lists, cut), signature, fuel).transpose(),
                 None => self.look_up(&wanted, engine, fuel)?,
             };
             let Some(page) = page else {
@@ -155,14 +170,25 @@ impl Pages {
     fn solve(
         &mut self,
         Wanted { query, read, limits, .. }: &Wanted,
-        (engine, cut): (&Engine, Cut),
+        (engine, lists, cut): (&Engine, &mut Option<Box<Lists>>, Cut),
         (parameters, columns): (&[Column], &[Column]),
         fuel: u64,
     ) -> Result<Option<Page>, ReadRefusal> {
-        let (arguments, work) = (arguments(read, parameters)?, fuel.min(limits.work as u64) as i64);
-        let (mut selection, mut left) =
-            (Selection::new(Order::new(&read.order, columns)?, read), ReadLimits { work, ..*limits });
-        let solved = engine.read(*query, (&arguments, cut.0), &mut left, &mut |row| selection.offer(row));
+        let (arguments, order) = (arguments(read, parameters)?, Order::new(&read.order, columns)?);
+        if let Some(lists) = lists.as_mut().filter(|_| read.limit.is_some())
+            && let Some((unseen, row_bytes)) = lists.cost(*query, read)
+        {
+            if !self.afford(unseen, read.limit.unwrap_or_default(), row_bytes, fuel) {
+                return Ok(None);
+            }
+            if let Some(list) = lists.get(*query, read, cut) {
+                return Ok(Some(list.page(read)));
+            }
+        }
+        let work = fuel.min(limits.work as u64) as i64;
+        let (mut rows, mut left) = (ChangesBuilder::default(), ReadLimits { work, ..*limits });
+        let visit = &mut |row: &[Value]| rows.push_values(Sign::Insert, row.iter().copied());
+        let solved = engine.read(*query, (&arguments, cut.0), &mut left, visit);
         self.work += (work - left.work) as u64;
         let beyond = |what| {
             Err(ReadRefusal::TooMuchWork(format!(
@@ -170,7 +196,13 @@ impl Pages {
             )))
         };
         match solved {
-            Ok(()) => Ok(Some(selection.finish())),
+            Ok(Some(searched)) if rows.size() > ORDERED_BYTES => {
+                let list = OrderedAnswer::new(order, &rows.finish());
+                let page = list.page(read);
+                lists.get_or_insert_default().keep((*query, read), cut, list, searched);
+                Ok(Some(page))
+            }
+            Ok(_) => Ok(Some(order.select(read, &rows.finish()))),
             Err(ReadError::Work) if work < limits.work => Ok(None),
             Err(ReadError::Work) => beyond(format!("takes more than {} units of work", limits.work)),
             Err(ReadError::Memory) => beyond(format!("takes more than {} bytes of memory", limits.bytes)),
@@ -192,18 +224,16 @@ impl Pages {
             return Ok(Some(Err(refusal)));
         }
         let id = (query, read.order.clone());
-        let kept = self.orders.get_mut(&id);
+        let kept = self.orders.get(&id);
         let text = (kept.is_none() && !read.order.is_empty()).then(|| rules.join());
         let sorted =
             kept.as_ref().map_or(answer_bytes, |(_, diffs)| diffs.size()) + text.as_ref().map_or(0, String::len);
         let row_bytes = kept.as_ref().map_or(0, |(answer, _)| answer.mean_row_bytes());
         let rows = read.limit.unwrap_or(u64::MAX).min(answer_bytes as u64);
-        let work = (sorted / SORTED_BYTES_PER_WORK) as u64 + rows * (ROW_WORK + (row_bytes / BYTES_PER_WORK) as u64);
-        if work > fuel {
+        if !self.afford(sorted, rows, row_bytes, fuel) {
             return Ok(None);
         }
-        self.work += work;
-        if let Some((answer, diffs)) = kept {
+        if let Some((answer, diffs)) = self.orders.get_mut(&id) {
             std::mem::take(diffs).drain(|diff| answer.apply(diff))?;
             return Ok(Some(Ok(answer.page(read))));
         }
@@ -213,10 +243,16 @@ impl Pages {
                 let answer = OrderedAnswer::new(order, &engine.answer(query));
                 return self.orders.entry(id).or_insert((answer, DiffReader::default())).0.page(read);
             }
-            let mut selection = Selection::new(order, read);
-            for_each_row(&engine.answer(query), |_, row| selection.offer(row));
-            selection.finish()
+            order.select(read, &engine.answer(query))
         })))
+    }
+
+    /// Counts the work of going through so many bytes, and of a page of so many rows, if the fuel is enough for that.
+    fn afford(&mut self, bytes: usize, rows: u64, row_bytes: usize, fuel: u64) -> bool {
+        let of_rows = rows.min(u32::MAX.into()) * (ROW_WORK + (row_bytes / BYTES_PER_WORK) as u64);
+        let work = (bytes / SORTED_BYTES_PER_WORK) as u64 + of_rows;
+        self.work += if work <= fuel { work } else { 0 };
+        work <= fuel
     }
 }
 

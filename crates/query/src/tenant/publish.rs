@@ -54,6 +54,7 @@ impl Tenant {
         self.set_affordable_sizes(engine.affordable_sizes(), output.reached, backlog);
         self.usage = engine.usage();
         self.state.end(engine);
+        self.lists = input.lists;
         self.finish_pages(input.cut, input.pages, events);
         self.record(usize::MAX, &mut output.diffs, history, events);
         let has_skipped = matches!(input.mode, Mode::Skip(..));

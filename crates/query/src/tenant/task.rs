@@ -25,6 +25,7 @@ use super::{
     combination::Combination,
     compiled::{CompiledQuery, Failure, QueryText},
     diff::{Diff, rows_of_sign},
+    lists::Lists,
     mode::Mode,
     pages::Pages,
 };
@@ -98,6 +99,7 @@ pub(crate) struct TaskInput {
     pub(crate) reads: Vec<AsOfRead>,
     /// With any of these, it applies no cut.
     pub(super) pages: Pages,
+    pub(super) lists: Option<Box<Lists>>,
     pub(crate) removed: Vec<QueryId>,
     /// The views whose rows are to be forgotten.
     pub(crate) closed: Vec<ViewId>,
@@ -277,7 +279,7 @@ impl Task {
         if !self.input.pages.is_empty() {
             self.input.pin_public_views(self.input.cut)?;
             self.output.reached = self.input.cut;
-            return self.input.pages.serve(&self.engine, self.input.cut, fuel);
+            return self.input.pages.serve((&self.engine, &mut self.input.lists), self.input.cut, fuel);
         }
         match self.input.mode {
             Mode::Fork(ref fork) => self.output.fork = Some((fork.copy_engine(&self.engine)?, fork.without.clone())),
@@ -423,6 +425,7 @@ impl Task {
         for (view, changes) in &mut self.input.changes {
             let mut lists = Vec::new();
             changes.drain_through(cut, |changes| {
+                self.input.lists.iter_mut().for_each(|kept| kept.note(*view, changes));
                 lists.push(changes.clone());
                 if lists.len() == STAGED_ENTRIES {
                     self.engine.change_all(view.0, &std::mem::take(&mut lists));

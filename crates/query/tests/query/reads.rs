@@ -88,3 +88,27 @@ fn a_read_waits_out_a_gap_of_its_view_and_goes_on_in_a_fork_while_another_lags()
     harness.set_gap(LINKS, false);
     harness.write(LINKS, "+ann:b").cut().expect(waiting, &["snapshot 5 +0:b"]);
 }
+
+#[test]
+fn a_long_list_for_some_arguments_follows_the_writes_that_concern_it_also_if_they_are_staged_ahead() {
+    let mut harness = Harness::with_large_cuts(5);
+    let query = harness.register("ann", "links(_, x), !tags(_, cat(p, x)).\n.param p: symbol\nanswer(p) :- false");
+    harness.write(LINKS, &String::from_iter((10_000..20_000).map(|n| format!("+ann:{n} ")))).cut();
+    let first = |harness: &mut Harness, p| read(harness, "ann", query, Read { limit: Some(1), ..of(p) });
+    assert_eq!(first(&mut harness, "a"), "snapshot 2 +0:10000");
+    harness.write(TAGS, "+ann:b10000").cut();
+    assert_eq!(["a", "b"].map(|p| first(&mut harness, p)), ["snapshot 3 +0:10000", "snapshot 3 +0:10001"]);
+    harness.write(TAGS, "+ann:a10000 -ann:b10000").cut();
+    assert_eq!(["a", "b"].map(|p| first(&mut harness, p)), ["snapshot 4 +0:10001", "snapshot 4 +0:10000"]);
+
+    // The first of these has a list when the rows are staged, and the second has none.
+    harness.hold(LINKS).write(TAGS, "+ann:a10001 +ann:c10000").cut().settle();
+    for (p, expected) in [("a", "snapshot 4 +0:10001"), ("c", "snapshot 4 +0:10000")] {
+        let (subscription, read) =
+            (harness.subscription("ann", &[query], Start::Answer), Read { limit: Some(1), ..of(p) });
+        let watch = harness.subscribe(COPIES[0], Subscription { read: Some(read.into()), ..subscription });
+        harness.expect(watch, &["accepted", expected]);
+    }
+    harness.release(LINKS);
+    assert_eq!(["a", "c"].map(|p| first(&mut harness, p)), ["snapshot 5 +0:10002", "snapshot 5 +0:10001"]);
+}

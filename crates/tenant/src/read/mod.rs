@@ -4,6 +4,7 @@
 //! That is why the `solver` is not the engine's interpreter, which interns the texts that it meets, and copies the rows of public views.
 //! It sees the last commit, whatever has been staged since.
 
+mod searched;
 mod solver;
 mod words;
 
@@ -16,6 +17,7 @@ use cutwater_plan::{Column, Plan, QueryId, RuleError, goals::Goals};
 use cutwater_rows::Value;
 use cutwater_store::table::IndexId;
 
+pub use self::searched::Searched;
 use self::solver::Solver;
 use crate::{Tenant, public::Columns, views::QueryCatalog};
 
@@ -41,6 +43,8 @@ pub struct ReadLimits {
     pub work: i64,
     /// For the rows and the texts that it holds meanwhile.
     pub bytes: i64,
+    /// A read that has done this much work says what it has [`Searched`]. With no less than `work`, none does.
+    pub notes_keys_after: i64,
 }
 
 /// Why a read has no rows.
@@ -91,16 +95,26 @@ impl Tenant {
     /// Visits each row of such a query once, for arguments of the right types. Only between commits.
     ///
     /// Public views are read at a `version`, which has to be [pinned](crate::Pin), and up to which no commit is due.
+    /// Returns what it has searched for, if that is [wanted](ReadLimits::notes_keys_after) and the query reads none of those.
     pub fn read(
         &self,
         query: QueryId,
         (arguments, version): (&[Value], u64),
         limits: &mut ReadLimits,
         visit: &mut dyn FnMut(&[Value]),
-    ) -> Result<(), ReadError> {
+    ) -> Result<Option<Searched>, ReadError> {
         self.assert_finished();
         let prepared = self.prepared(query).expect("a query with parameters");
-        Solver::new(prepared, (&self.views, &self.context.symbols), (arguments, version), limits).answer(visit)
+        let keys =
+            Solver::new(prepared, (&self.views, &self.context.symbols), (arguments, version), limits).answer(visit)?;
+        let are_own = prepared.targets.iter().all(|target| matches!(target, Target::Own(..)));
+        let Some(keys) = keys.filter(|_| are_own) else { return Ok(None) };
+        let views = &self.query(self.slot_of[&query]).views;
+        let mut searches =
+            Vec::from_iter(prepared.goals.searches.iter().map(|it| (views[it.input], it.key[..].into(), Vec::new())));
+        keys.into_iter().for_each(|(search, hash)| searches[search].2.push(hash));
+        searches.iter_mut().for_each(|(_, _, hashes)| hashes.sort_unstable());
+        Ok(Some(Searched { searches }))
     }
 
     fn prepared(&self, query: QueryId) -> Option<&Prepared> {

@@ -5,7 +5,7 @@ use cutwater_store::{
     symbols::Symbols,
     table::{
         NONE, Table,
-        hash::RowId,
+        hash::{RowId, digest, extend_hash},
         words::{join_words, split_words},
     },
 };
@@ -49,6 +49,15 @@ impl<'t> Texts<'t> {
                 self.foreign.insert_full(text.into()).0
             }) as u32),
         }
+    }
+
+    /// What [`hash_key`](crate::public::hash_key) gives for a row with this key.
+    pub fn hash_of(&self, key: &[Word]) -> u32 {
+        key.iter().fold(0, |hash, &word| match word {
+            Word::Number(number) => split_words(number).into_iter().fold(hash, extend_hash),
+            Word::Symbol(word) => extend_hash(hash, self.symbols.digests()[word as usize]),
+            Word::Foreign(index) => extend_hash(hash, digest(&self.foreign[index as usize])),
+        })
     }
 
     pub fn value(&self, word: Word) -> Value<'_> {

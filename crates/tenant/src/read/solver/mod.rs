@@ -35,6 +35,7 @@ const WORDS_PER_WORK: usize = 8;
 
 type Solved<T = ()> = Result<T, ReadError>;
 type Bindings = SmallVec<[Option<Word>; 8]>;
+type Keys = Vec<(usize, Words)>;
 /// Takes a row. Returns whether that is enough.
 type Visit<'v, 't> = &'v mut dyn FnMut(&mut Solver<'t>, &[Word]) -> Solved<bool>;
 
@@ -82,6 +83,9 @@ pub(super) struct Solver<'t> {
     consumers: Vec<Consumer<'t>>,
     /// Those of the stratum at hand. A higher one has its own on the stack, and a lower one has none.
     jobs: VecDeque<Job>,
+    /// Each search that it has made, with its key, if those are wanted.
+    searched: Option<Keys>,
+    noted_bytes: usize,
     /// By procedure.
     races: HashMap<usize, Race>,
     limits: &'t mut ReadLimits,
@@ -114,6 +118,8 @@ impl<'t> Solver<'t> {
             goals,
             consumers,
             jobs,
+            searched: (limits.notes_keys_after < limits.work).then(Vec::new),
+            noted_bytes: 0,
             races,
             reserve,
             limits,
@@ -123,14 +129,18 @@ impl<'t> Solver<'t> {
         }
     }
 
-    pub fn answer(mut self, visit: &mut dyn FnMut(&[Value])) -> Solved {
+    /// Visits the rows. Returns each search with the hash of its key, if those are wanted.
+    pub fn answer(mut self, visit: &mut dyn FnMut(&[Value])) -> Solved<Option<Vec<(usize, u32)>>> {
+        let before = self.limits.work;
         let answer = self.complete(0, Words::new())?;
         if let Some(errors) = self.prepared.goals.errors.filter(|_| self.has_overflowed) {
             let (errors, mut rows) = (self.complete(errors, Words::new())?, ChangesBuilder::default());
             self.visit_values(errors, &mut |row| rows.push_values(Sign::Insert, row.iter().copied()))?;
             RuleError::first_of([&rows.finish()]).map_or(Ok(()), |error| Err(ReadError::Rule(error)))?;
         }
-        self.visit_values(answer, visit)
+        self.visit_values(answer, visit)?;
+        let wanted = self.searched.filter(|_| before - self.limits.work >= self.limits.notes_keys_after);
+        Ok(wanted.map(|keys| keys.iter().map(|(search, key)| (*search, self.texts.hash_of(key))).collect()))
     }
 
     /// Whoever takes the rows may copy their texts, so those are charged.
@@ -374,6 +384,12 @@ impl<'t> Solver<'t> {
     }
 
     fn search(&mut self, search: usize, key: &[Word], visit: Visit<'_, 't>) -> Solved<bool> {
+        if let Some(searched) = &mut self.searched {
+            searched.push((search, key.into()));
+            self.noted_bytes += size_of::<(usize, Words)>() + size_of_val(key);
+            // The keys are not worth the read.
+            self.searched.take_if(|_| self.noted_bytes as i64 > self.limits.bytes);
+        }
         let (table, index) = match &self.prepared.targets[search] {
             &Target::Own(table, index) => (&self.views.tables()[table as usize], index),
             Target::Public(view, columns) => {
