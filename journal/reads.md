@@ -43,3 +43,14 @@ A query *with* parameters has no answer to keep. Its long results are kept with 
 | Keep a result until any of its views changes | Beside writes it would never be used. |
 | Go through a view in order, and check each row | That costs 50 checks divided by the share that passes, and a further index of each view in each order. |
 | Materialise the query for those arguments | Its rows would count in the tenant's verdicts at one copy, and not at the other. |
+
+## What was measured
+
+[The benchmarks](../docs/benchmarks.md#reads) have the figures, of three runs. Trying a relation both ways took the example's check from 9 to 2,100 a second, in single runs of a debug build on four busy cores at 100,000 rows.
+Keeping lists was not timed by itself.
+
+A keyed check's own work is lost in a flat profile of HTTP, messages and wake-ups: the solver's hottest functions had under 1% each. Its median of 1.8 ms at 16 connections is mostly waiting,
+for a lookup, then for the sources and the tip, and then for the evaluator. To ask all three at once, by the sources that the query had last time, should save a round. The recursive check is bound by
+the evaluator's one thread for a tenant, at about 100 µs a read, and there it also delays other tenants' diffs. It should move to the pool or to the standby once a tenant's reads fill that thread.
+
+A run at 30 million rows was cut off by its time limit after the load, so it gave no figure.
