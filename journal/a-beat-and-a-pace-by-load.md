@@ -17,7 +17,25 @@ All rows are of one binary, with the witness's open file. Sharing their cores, t
 | the same with two shards | 10.5 | 2.0; 2.3; 4.2 | 47; 62 | 10.7 |
 
 **The pace gains 4.4 cores by itself,** for 18 ms at the median. **The beat gains 0.6** in gateways and logs, for 3 ms. A prototype without programs had promised 1.4 to 2.3; on a full machine the servers batch anyway.
-A beat of 4 ms costs twice the wait and gains nothing more. So the default `--wait 50ms` has a pace of 16 ms and a beat of 2.
+A beat of 4 ms costs twice the wait and gains nothing more. So the default `--wait 50ms` has a pace of 16 ms and a beat of 2. That pair was not among these runs.
+
+The other cases, with the same binary and method, and so with 20 ms and a beat of 4:
+
+| | cores | median; p99 | aim |
+|---|---|---|---|
+| held to eight cores | 6.5 | 134; 248 ms | 50; 100 ms |
+| the same at a fixed pace of 25 ms | 6.6 | 139; 560 | |
+| a tenth of the traffic | 4.4 | 27; 47 | 2.2 cores |
+| `ledger` | 16.1 | 78; 297 | 100 ms |
+| `ledger` without a beat, while the machine's host withheld 107 CPU seconds | 14.9 | 527; 1,050 | |
+| ten writes a second | 2.5 | 30; 34 | as before |
+
+All miss their aims. The last row timed no lone write: there were 56 cuts a second, probably for the acknowledgements of the audit's second streams. The case now has none of those.
+On eight cores, 58 ms of the mean pass before a write is acknowledged, so the servers wait among the programs. A lower priority for those is the next thing to try.
+
+## The tail
+With the clients pinned apart, the reference's p99 at the old pace was 38 ms, where runs with shared cores had 66 to 99. Those were of other builds, so this suggests the cause and does not show it.
+At the old pace the largest group of slow diffs was in the first quarter of a second, when all producers connect. In `ledger` most of the slowest were in the first half second. Both longest waits of about 200 ms came in runs in which a client's own loop stalled for over 130.
 
 ## The pace
 It is the shortest while all nodes together take under one core, and that of `--wait` above two, by the lesser of the last two seconds. A network that is small or quiet thus cuts at once, as before.
