@@ -12,6 +12,21 @@ So a turn costs about what it touches for the first time. No short path would ha
 - **A log server passes over the sources that rest,** between one tick or cut and the next. It had walked all replicas several times in each turn.
 - A report is encoded once, not thrice. The process's `statm` stays open, and a lineage answers for its last branch without following a pointer.
 
+## What each gains
+Three clusters side by side on twelve cores of a crowded machine, from one binary with a switch for each change. The reference at scale 0.4 and a tenth of its speed, `--pace 16ms --gateways 2 --shards 2`, with a client that checks nothing.
+One run of each, in three windows of 5 s. Other work took more of the cores in each window, and the cuts fell from 58 a second to 55 and 37.
+
+| cores, in each window | programs' first copies | their relays | log servers' loops | all | diffs' p99, ms |
+|---|---|---|---|---|---|
+| neither | 0.56, 0.56, 0.66 | 0.16, 0.14, 0.12 | 0.41, 0.39, 0.30 | 2.03, 2.01, 2.00 | 82, 181, 1,537 |
+| sleep, and resting sources | 0.38, 0.52, 0.68 | 0.12, 0.12, 0.12 | 0.39, 0.37, 0.31 | 1.79, 1.94, 2.02 | 99, 391, 1,071 |
+| and one relay in place of four | 0.37, 0.53, 0.76 | 0.10, 0.09, 0.10 | 0.38, 0.37, 0.31 | 1.73, 1.92, 2.05 | 117, 354, 787 |
+
+- **Sleep saves a third of the first copies' CPU while cuts flow,** and a quarter of the relays'. It saves nothing once they stall. At four times that traffic the cores were overrun, and all took 2.0 to 2.5 with or without it.
+- **Resting sources save about a twentieth** of the log servers' loops, which is near the noise.
+- **One relay was not taken.** It saved 0.02 to 0.04 cores of its own, but in the overrun windows the programs took 0.82 to 1.03 for 0.66 to 0.85.
+- The p99 says more of the machine than of the change. Nothing was timed on a quiet one, nor at the full size.
+
 ## What went wrong
 - **The first sleep made failover 15 ms slower.** The notice of a stall carried the last progress, and the reader counted silence from then. It now counts from the stall.
   In `a_node_that_sleeps_leaves_a_paused_input_as_soon_as_one_that_does_not`, the mean of 20 runs is 131 ms without sleep, 146 with the first version, and 125 now.
@@ -20,5 +35,7 @@ So a turn costs about what it touches for the first time. No short path would ha
 - **A sleep without end** was dropped on paper. A sleeper's stream stands still, so its answers to probes and its reports grow old, and a reader would never return to it. For the same reason standbys do not sleep through a batch.
 - **Link-time optimisation** of the whole binary had not finished after seven minutes on 32 cores, and was not timed.
 
-## The limit
+## What is left
 Nothing sleeps while cuts are 30 ms or more apart. A program is then woken for each, as before.
+
+Standbys now take two thirds as much as the first copies at light traffic, as every batch wakes them all. Longer batches would need a way to call for one at once, or failover would be slower. Mirrors, a relay on each host and followers that commit were not built.
