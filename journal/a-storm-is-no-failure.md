@@ -46,3 +46,8 @@ No first evaluator's own thread is full meanwhile. The clients and the gateways 
 - **Standbys that always stay with a standby that answers.** A host that is cut off from the logs answers too, and would have held its readers up for seconds.
 - **Every step on a worker thread,** so that the node always answers. That is two wake-ups for each small cut.
 - **A word in shared memory for the claim.** A mapped file on a full or stalled disk can end or block the process, and the word needs a timer to renew it.
+
+## What it broke
+
+The simulation's `first_copies_leave_a_host_that_stays_slow` then moved a standby from a healthy host. The controller took a standby that was 5 s behind for a sign of a slow host, since a deferral lasts 4 s at most.
+But standbys now stay with the standbys before them, so deferrals add up along a chain: it was 6.4 s behind. The margin now follows from the two limits, and is 13 s. A slow host that has only standbys is left that much later.

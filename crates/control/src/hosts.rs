@@ -17,15 +17,15 @@ use cutwater_protocol::{
     catalog::HostReport,
     report::{HostState, HostStatus},
 };
-use cutwater_runtime::{Incarnation, Instant, NodeId, slowness::Penalty};
+use cutwater_runtime::{Incarnation, Instant, NodeId, deferral::MAX_STANDBY_LAG, slowness::Penalty};
 use cutwater_topology::{Family, Layout, Node, NodeKind};
 
 /// A node or a supervisor is silent once its last report is this old.
 pub(super) const FRESH: Duration = Duration::from_secs(3);
 /// A first copy trails if it lags by this much more than another.
 const TRAILING: Duration = Duration::from_millis(250);
-/// And a standby, which may defer its work for seconds, by this much.
-const STANDBY_TRAILING: Duration = Duration::from_secs(5);
+/// And a standby, which may defer its work and wait for another that does, by this much.
+const STANDBY_TRAILING: Duration = MAX_STANDBY_LAG.saturating_add(Duration::from_secs(1));
 /// A node still counts as trailing for this long after it was last seen to.
 const TRAILING_GAP: Duration = Duration::from_secs(5);
 /// One whose lag is this far below its mean over so many looks is catching up, and so is not slow.

@@ -22,6 +22,10 @@ const WINDOW: Range<Duration> = Duration::from_millis(100)..Duration::from_milli
 const IDLE_SHARE: u32 = 3;
 /// This long after a burst of large work began, none of it is deferred any more.
 const MAX_DEFERRAL: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(4);
+/// A standby that nobody reads waits this long for a busy one before it, which outlasts that one's deferral.
+pub const STANDBY_BUSY_GRACE: Duration = MAX_DEFERRAL.end.saturating_mul(2);
+/// So a standby on a healthy host may be this far behind its first copy.
+pub const MAX_STANDBY_LAG: Duration = STANDBY_BUSY_GRACE.saturating_add(MAX_DEFERRAL.end);
 /// For this much longer it may be throttled. After that a standby that needs several cores catches up all the same.
 const MAX_THROTTLING: Duration = Duration::from_secs(8);
 /// A burst is over once there has been no large work for this long.

@@ -37,6 +37,7 @@ use std::time::Duration;
 use cutwater_protocol::{Cut, Epoch, Marks, StreamGaps};
 use cutwater_runtime::{
     Instant, Io, Link, NodeId, Service,
+    deferral::STANDBY_BUSY_GRACE,
     failover::{Lead, Outcome},
     slowness::{LATE, Penalty},
 };
@@ -64,9 +65,8 @@ const INTERVAL_PARTS: u32 = 8;
 const READ_FOR_LONG: Duration = Duration::from_secs(1);
 /// A copy counts as busy for this long after it has said so.
 const BUSY_LASTS: Duration = BUSY_INTERVAL.saturating_mul(3);
-/// Its grace meanwhile: for a first copy's reader, and for a standby that nobody reads. That outlasts a deferral.
+/// Its grace meanwhile, unless its reader is a standby.
 const BUSY_GRACE: Duration = Duration::from_secs(1);
-const STANDBY_BUSY_GRACE: Duration = Duration::from_secs(8);
 /// A program's copy that misses a lead has this much longer if the reader's host is in a storm. It may only be waiting for a core.
 const STORM_GRACE: Duration = Duration::from_millis(400);
 /// Once a copy has been out of reach for this long, the others are woken.
