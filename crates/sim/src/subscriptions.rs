@@ -151,7 +151,16 @@ impl Story<'_> {
     /// Sleeps for up to so many milliseconds, and says whether the story goes on.
     async fn pause(&self, rng: &mut Rng, longest: u64) -> bool {
         self.cluster.sleep(Duration::from_millis(rng.u64(..longest) >> rng.u8(..6))).await;
-        self.cluster.now() < DURATION
+        self.goes_on()
+    }
+
+    /// A reader may by chance spend most of `DURATION` in its pauses, or waiting for a query that has failed.
+    fn goes_on(&self) -> bool {
+        self.cluster.now() < DURATION || !self.has_seen_enough()
+    }
+
+    fn has_seen_enough(&self) -> bool {
+        self.seen.borrow().iter().filter(|(_, names)| !names.is_empty()).count() > 10
     }
 
     async fn write(&self, mut rng: Rng) {
@@ -237,7 +246,11 @@ impl Story<'_> {
 
     /// Looks often enough to see each member's end before the registry forgets it.
     async fn note_members(&self) {
-        while self.cluster.now() < 2 * DURATION {
+        let mut end = 2 * DURATION;
+        while self.cluster.now() < end {
+            if self.goes_on() {
+                end = end.max(self.cluster.now() + DURATION);
+            }
             let members = self.lookup().await;
             self.members.borrow_mut().extend(members.into_iter().map(|member| ((member.id, member.from), member)));
             self.cluster.sleep(RETENTION / 4).await;
@@ -311,8 +324,8 @@ impl Story<'_> {
     }
 
     fn check_queries(&self) {
+        assert!(self.has_seen_enough(), "too little has happened");
         let (members, seen) = (self.members.take(), self.seen.take());
-        assert!(seen.iter().filter(|(_, names)| !names.is_empty()).count() > 10, "too little has happened");
         for (at, names) in seen {
             let listed = members.values().filter(|it| it.from <= at && it.until.is_none_or(|until| at < until));
             assert_eq!(
