@@ -12,4 +12,6 @@ The preview had guessed one of those two. It did list the others as `undecided`,
 That did not change the script's run. Its evaluators had restarted while the first query waited, and so had no footprint of that at all. Yet they judged the others as if they could tell.
 Such a copy now leaves the verdict to one that has seen them all, as it did for the unseen query itself (`tenant/src/rebuild.rs`). If none has, the tenant keeps up to twice its quota, and a query ends when it next grows.
 
+**Bug 723.** Where a preview cannot tell, it still listed its guess as `broken`, and those queries could live. Now all of that tenant's are `undecided`.
+
 **The tests** are `what_a_query_had_before_an_earlier_gap_is_not_its_growth` and `a_copy_that_has_not_seen_one_of_two_waiting_queries_ends_neither`.

@@ -10,6 +10,20 @@ Profiles of the example `replay`, on one thread of a busy machine, after [views 
 | It looks at the rows that it holds, if many reads have ended | tenants in `ledger`'s restore | 10% | 7% |
 | The nodes of heaps are in an array that is not copied to grow | page faults in the load of `auction` | 9% of the load and four steps | 3% of the load |
 
+## On a quiet machine
+CPU seconds on one thread of an EPYC, with another seed: the least and most of three runs in turn, storm / restore. The digests were equal.
+
+| | 9bebeb89 | with views in place and all of these |
+|---|---|---|
+| tenants of `freight` at 0.5 | 4.66 to 6.46 / 1.30 to 1.65 | 0.59 to 0.69 / 0.48 to 0.50 |
+| the largest of them | 1.67 to 3.16 / 0.41 to 0.49 | 0.10 to 0.12 / 0.08 to 0.09 |
+| programs of `freight` | 1.12 to 1.53 / 0.71 to 0.78 | 0.99 to 1.02 / 0.71 to 0.76 |
+| tenants of `ledger` | 4.45 to 4.86 / 3.24 to 3.92 | 4.59 to 4.90 / 3.36 to 3.74 |
+| programs of `ledger` | 1.51 to 1.61 / 1.00 to 1.03 | 1.43 to 1.53 / 1.09 to 1.14 |
+| programs of the reference | 0.71 to 0.83 / 1.08 to 1.49 | 0.79 to 0.91 / 1.11 to 1.27 |
+
+So the changes to caches made no difference that shows in `ledger`'s whole time. The programs of its restore were 8% slower in all three runs, and the cause was not looked for.
+
 ## What gained nothing
 Both are in the commit "Try cached hashes of new symbols and room ahead for summaries", and the next removes them.
 

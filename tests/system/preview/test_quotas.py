@@ -215,7 +215,7 @@ def test_the_query_that_is_listed_is_the_one_that_has_grown_most_during_the_fail
         apply(cluster)
         assert ended(cluster, position, bodies) == [culprit]
         if is_forgotten:
-            assert {it["query"] for it in report["broken"] + report["undecided"]} == set(bodies)
+            assert {it["query"] for it in report["undecided"]} == set(bodies) and "broken" not in report
         else:
             assert (broken(report), counts(report), report.get("undecided")) == ([("t", culprit)], [], None)
 

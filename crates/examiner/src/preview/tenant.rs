@@ -177,14 +177,11 @@ impl<'a> TenantPreview<'a> {
         let resuming = Vec::from_iter(self.queries.keys().copied().filter(|id| waiting.answers.contains_key(id)));
         let mut outcomes = self.rebuild_waiting(&mut tenant, &resuming, findings);
         let is_decided = !resuming.iter().any(|&id| findings.is_undecided(id));
-        let mut guess = outcomes.iter().find(|it| lacks_room(it) && is_decided).map(|(id, _)| self.queries[id]);
-        if guess.is_some()
-            && self.queries.len() > 1
-            && let Some(together) = self.resume_together(waiting, &outcomes).await
-        {
+        let mut is_guess = is_decided && self.queries.len() > 1 && outcomes.iter().any(lacks_room);
+        if is_guess && let Some(together) = self.resume_together(waiting, &outcomes).await {
             outcomes.retain(|it| !lacks_room(it));
             outcomes.extend(together.1);
-            (tenant, guess) = (together.0, None);
+            (tenant, is_guess) = (together.0, false);
         }
         let failed = failed_in(&outcomes);
         for id in resuming.into_iter().filter(|&id| !failed.contains(&id) && !findings.is_undecided(id)) {
@@ -195,9 +192,12 @@ impl<'a> TenantPreview<'a> {
         }
         let view_rows = tenant.usage().view_rows;
         drop(tenant);
+        outcomes.retain(|it| !(is_guess && lacks_room(it)));
         self.live(outcomes).for_each(|(query, outcome)| findings.add(query, outcome));
+        if is_guess {
+            self.add_suspects(findings);
+        }
         self.add_beyond_lowered_quotas(view_rows, findings).await;
-        guess.inspect(|guess| self.add_other_suspects(guess, findings));
     }
 
     /// The outcomes of those that the registry has not ended.

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use cutwater_plan::QueryId;
-use cutwater_protocol::{Cut, log::RegisteredQuery};
+use cutwater_protocol::Cut;
 use cutwater_tenant::{Basis, Outcome, Tenant};
 
 use super::{TenantPreview, Waiting, has_failed, lacks_room};
@@ -60,13 +60,12 @@ impl TenantPreview<'_> {
         Some(tenant)
     }
 
-    /// Lists the other queries as undecided, as the one that is listed as broken is only a guess.
-    pub(super) fn add_other_suspects(&self, guess: &RegisteredQuery, findings: &mut Findings) {
+    /// Lists its queries as undecided, as it cannot tell which of them would be ended.
+    pub(super) fn add_suspects(&self, findings: &mut Findings) {
         for (&id, query) in &self.queries {
             if !findings.is_listed(id) {
-                let reason =
-                    format!("it would be ended in place of `{}` if it has grown more since the failure", guess.name);
-                findings.add_undecided(query, reason);
+                let reason = "its tenant's queries would not all fit, and those that have grown most since the failure would be ended";
+                findings.add_undecided(query, reason.to_owned());
             }
         }
     }
