@@ -40,6 +40,12 @@ fn elections_changes_of_copy_and_the_fate_of_queries_each_leave_a_line_without_c
     cluster.client("tenant:mal", &GATEWAYS).add_query("large", large).unwrap();
     expect(&["gives up a query", "tenant=\"mal\""]);
 
+    // Its readers may all have begun with the standby, if the first copy was late to start.
+    cluster.signal(&["reach-1"], Signal::STOP);
+    model.write(&[], &[(1, 2), (2, 3)]);
+    model.tenant.answer("far", &Positions::new()).unwrap();
+    cluster.signal(&["reach-1"], Signal::CONT);
+
     cluster.signal(&["reach-0", "query-0-0"], Signal::STOP);
     expect(&["a reader changes copy", "from=\"reach-0\" to=\"reach-1\""]);
     expect(&["watches change copy", "from=\"query-0-0\" to=\"query-0-1\""]);

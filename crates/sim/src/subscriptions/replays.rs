@@ -108,10 +108,13 @@ impl Answers {
                 _ = if sign == Sign::Insert { answer.insert(row) } else { answer.remove(&row) };
             }
         }
-        if is_provisional || self.at.as_ref().is_some_and(|furthest| at.cut < furthest.cut) {
+        if self.at.as_ref().is_some_and(|furthest| at.cut < furthest.cut) {
             return false;
         }
         self.at = Some(at.clone());
+        if is_provisional {
+            return false;
+        }
         let position = symbol(&at.vector.position(SOURCE).0.to_string());
         for (name, answer) in self.rows.iter().filter(|_| at.vector.position(SOURCE).0 > 0) {
             assert_eq!(*answer, [vec![symbol(name), position.clone()]].into(), "after a replay, at cut {}", at.cut);
