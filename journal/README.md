@@ -51,6 +51,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [A cursor names its history, and an answer is never behind one that was served](cursors-name-their-history.md)
 - [A fixed pace of cuts, set by the size of the network](pace-of-cuts.md)
 - [The pace follows the wait for CPU](adaptive-pace.md)
+- [A beat, and a pace by the load](a-beat-and-a-pace-by-load.md)
 - [What batches cost, and how many servers a machine gets](the-write-path-with-batches.md)
 - [The run-up to a cut, and what made the tail](the-run-up.md)
 - [When writes are refused](overload.md)
@@ -75,6 +76,9 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Middles, and forks and windows for queries](planner-cliffs.md)
 - [Storms: overlap the hops, and spread the reading](storms.md)
 - [Wide storms: one queue of turns, and who gets the cores](wide-storms.md)
+- [A storm is no failure](a-storm-is-no-failure.md)
+- [Chunks of one tenant](chunks-of-one-tenant.md)
+- [Large diffs into Postgres](large-diffs-into-postgres.md)
 - [Guards read their views in place](views-in-place.md)
 - [What is left of the engine's time in a storm](engine-in-storms.md)
 - [An interval index reads its small groups](small-groups-of-intervals.md)
@@ -751,6 +755,7 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 615: a deletion changed an earlier verdict](bug-615-a-deletion-changed-an-earlier-verdict.md)
 - [Bug 640: a revision that was staged before a repair](bug-640-a-revision-staged-before-a-repair.md)
 - [Bug 641: messages in a backup](bug-641-messages-in-a-backup.md)
+- [Bug 650: one tenant's runaway was charged to nobody](bug-650-a-merged-diff-without-a-reason.md)
 - [Bug 700: killed nodes kept `up` from starting](bug-700-killed-nodes-kept-up-from-starting.md)
 - [Bug 721: a preview forgot a gap that had ended](bug-721-a-preview-forgot-a-gap-that-had-ended.md)
 - [Bug 722: a query that had waited first seemed to have grown most](bug-722-a-query-that-waited-first-seemed-to-have-grown.md)
