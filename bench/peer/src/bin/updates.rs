@@ -77,8 +77,11 @@ fn spread<'s, V: ExchangeData + Hash>(seeds: Relation<'s, (i64, V)>, edges: Edge
     })
 }
 
+/// Rows of so many columns, each with its time and its change.
+type Updates<const N: usize> = Vec<([i64; N], u32, isize)>;
+
 fn output<const N: usize>(rows: Relation<[i64; N]>, number: usize, probe: &ProbeHandle<u32>) {
-    let note = move |event: Result<(&_, &Vec<([i64; N], u32, isize)>), &[u32]>| {
+    let note = move |event: Result<(&_, &Updates<N>), &[u32]>| {
         let Ok((_, rows)) = event else { return };
         let checksums = rows.iter().map(|&(row, _, change)| cases::checksum(number, row, change as i64));
         cases::note(checksums.fold(0, u64::wrapping_add));
