@@ -22,6 +22,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [An independent check of revisions, moves, backups and explanations together](checking-changes-together.md)
 - [Checks of version 0.2](checks-of-version-0.2.md)
 - [Checks of version 0.6](checks-of-version-0.6.md)
+- [Checks of version 0.8](checks-of-version-0.8.md)
 - [A check of seals, the roll call and histories](a-check-of-seals-and-histories.md)
 - [A review of the tests that changed in version 0.6](changed-tests-of-version-0.6.md)
 - [Seven planted bugs that got through](planted-bugs-that-got-through.md)

@@ -29,7 +29,12 @@ RULES = """.decl team(n: number) .decl q(d: symbol, r: number) .output q
     team(n) :- member(_, USER, n).
     team(outer) :- team(inner), within(_, inner, outer).
     q(d, r) :- team(n), grant(_, n, d, r), !ban(_, USER, d)."""
-QUERIES = {"keyed": ".param user: symbol\n" + RULES.replace("USER", "user"), "whole": RULES.replace("USER", '"ann"')}
+KEYED = ".param user: symbol\n" + RULES.replace("USER", "user")
+# This takes so much work, and has such long rows, that they are kept for the next page.
+PADDING = {("y" * 1000, n) for n in range(5)}
+COSTLY = KEYED + " .decl step(n: number) step(n) :- n = range(0, 60000). q(user, n) :- step(n), n % 7 = 9."
+COSTLY += "".join(f' q("{document}", {rank}).' for document, rank in PADDING)
+QUERIES = {"keyed": KEYED, "costly": COSTLY, "whole": RULES.replace("USER", '"ann"')}
 
 
 def network(bans):
@@ -108,11 +113,12 @@ def reader(host):
     def read(dice):
         time.sleep(dice.uniform(0, 0.05))
         url, tenant = cluster.urls()[host - 1], dice.choice(TENANTS)
-        kind = dice.choice(["keyed", "keyed", "whole", "whole", "answer", "ask"])
-        user, order = dice.choice(USERS) if kind == "keyed" else "ann", []
+        kind = dice.choice(["keyed", "keyed", "costly", "whole", "whole", "answer", "ask"])
+        has_user = kind in ("keyed", "costly")
+        user, order = dice.choice(USERS) if has_user else "ann", []
         if kind in QUERIES:
             order = [dice.choice(["", "-"]) + column for column in dice.sample("dr", dice.randrange(3))]
-        body = {"args": {"user": user}} if kind == "keyed" else {}
+        body = {"args": {"user": user}} if has_user else {}
         body |= {"order": order, "limit": dice.choice([1, 3, 10, 1000])}
         last, cut = None, 0
         while True:
@@ -133,7 +139,7 @@ def reader(host):
             url = dice.choice(cluster.urls())
             if status == 200:
                 expect("I11b", reply["cut"] >= cut, (request, reply, cut))
-                record.append((tenant, user, least, body if kind in QUERIES else None, last, reply))
+                record.append((kind, tenant, user, least, body if kind in QUERIES else None, last, reply))
                 if not reply.get("next") or not expect("I11b", reply["rows"], reply):
                     return
                 body, last, cut = body | {"page": reply["next"]}, tuple(reply["rows"][-1]), reply["cut"]
@@ -151,7 +157,7 @@ def revise(dice):
     bans_by_revision[json.loads(ran.stdout)["revision"]] = bans
 
 
-def judge(tenant, user, least, body, last, reply):
+def judge(kind, tenant, user, least, body, last, reply):
     sources, positions = ["members", "teams", "grants", bans_by_revision[reply["revision"]]], reply["positions"]
     where = (tenant, user, least, body, last, reply)
     if not expect("Q8", positions.keys() >= set(sources), where):
@@ -160,6 +166,7 @@ def judge(tenant, user, least, body, last, reply):
     if not expect("W10", all(states[source][positions[source]] is not None for source in sources), where):
         return
     rows, wanted = list(map(tuple, reply["rows"])), model(tenant, user, sources, positions)
+    wanted |= PADDING if kind == "costly" else set()
     if not body:
         return expect("I2", sorted(rows) == sorted(wanted), (wanted, where))
     ordered = in_order(wanted | {last} - {None}, body["order"])

@@ -1,0 +1,65 @@
+# Checks of version 0.8
+
+A model that had written none of the product held it to [its promises](../tests/promises.md), while the code changed. **No acknowledged write was lost, and no event or read had a wrong row.**
+It found three other wrong answers, which are fixed, and one false alarm of a preview.
+
+## The method
+
+Clients record what they send and get while nodes fail, and a model judges the record. Two [hunts](../tests/hunt/README.md) are new, for what no checker had met since 0.7.0.
+
+| hunt | what it holds to the model | how it is seen to fail |
+|---|---|---|
+| `resumes.py` | Readers that keep only their rows and their last id, stay away beyond the retention, and replay from `acked`, with and without `replay`. Held diffs, orders, replaced queries, revocations, inserts that race the removal of their source, and an upgrade from 0.7.0 after a kill under load. | With `replay=false` its readers keep stale rows, as in bug 552. |
+| `reads.py` | Freshness and pages, at gateways that are paused or cut off together with their log server, while a view moves between sources. One query is costly enough for its list to be kept. | With `stale`, 248 of 6,286 reads missed a write. |
+
+The builds had debug assertions, and several clusters shared four cores of a busy machine. So no time was judged: in the audits a diff took up to two minutes.
+
+## What it found
+
+| bug | what | found by |
+|---|---|---|
+| 720 | While a query was replaced, 13 of 2,956 requests for it got `404`. It needs no fault. | `resumes.py`, once a watch read a query that was replaced |
+| 721 | A preview counted a waiting query's whole answer as inserts. It came with [pins](pins.md): 0.7.0 passes the same run. | `previews.py 1 16`, which nobody had run since |
+| 722 | After overlapping failures, a quota ended a query that had hardly grown. 0.7.0 has it too. | `previews.py 3 60` |
+| 723 | Once the floor has passed a gap's start, a preview that cannot tell whom `rows` ends may list as `broken` queries that then live. It names all that do end. | `previews.py 5 15 --retention 2s` |
+
+None of them came from a random fault. Two came from a hunt that is not in the gate, on its first seeds.
+
+## The runs with faults
+
+RUNS
+
+Besides those, `previews.py` ran on five seeds and `rules.py` on two. A script tried kept lists through a moved view, two gaps, a revision that mends a program, a large write and `clear`. All were right.
+
+## Where a checker was wrong
+
+| checker | what it assumed | the change |
+|---|---|---|
+| `consumers.py`, X6 | `ask` at an event's id gives that id back. It gives the cut's cursor, and an id of `progress` now has a suffix. | It compares the cut, and the id up to its `~`. |
+| `races.py`, R2 | An `apply` that fails was refused. One had only had `503`s, and came into force. | That outcome is in doubt. |
+| `previews.py` | Whatever ends is `broken`. The manual also has `undecided`. | It reads both lists. |
+| `resumes.py`, U10 | A large diff needs a release of its own cursor. But a release covers a range, within which a replay may merge. | A merged diff may end within what was had or released. |
+
+Someone else has read the first two changes.
+
+## The tests that others changed
+
+| verdict | tests |
+|---|---|
+| as strict, or stricter | A folder in place of `/dev/full`. The filter in the test of `/stoppable`. Three tests in TypeScript. `replay=false` for readers that go back to `acked`. The limits of two stories about saved answers. Tests that demand a wait, and now lose the log server's note for that. |
+| changed with the promise | Three stories of moves: gateways leave a dead host, and a log server may share a zone. |
+
+**Promises that are weaker than in 0.7.0.** A witness that has [retired, or is a bystander](retiring-hosts.md), is no longer awaited. Cuts rise along a stream but for the snapshot after a provisional diff. `answer` and `ask` wait while a source has no leader.
+A reader that breaks off within a replay, and goes on from its own id without `replay=true`, can still keep a stale row; [bug 552](bug-552-a-merged-diff-left-a-stale-row.md) has that.
+
+## The slow tier and the planted bugs
+
+The slow tier ran once, on 0e374977: 144 tests passed, one failed as its known issue says, and three failed. One of those lacked a built TypeScript client.
+The other two ran out of time in long evaluations: the return of a tenant with 150,000 rows, and a `reshard` beside twelve costly queries. With a release build of that commit, all three passed in one further run.
+That points to the load, but does not prove it. The tier has not run on the later code.
+
+PLANTED
+
+## Not covered
+
+Any time. Feeds, sinks into Postgres and `strains.py`. Identity providers. Wrong clocks, but for `mistakes.py`. Upgrades from before 0.7.0. Full size, and real machines. Reads in a tenant's gap under faults.
