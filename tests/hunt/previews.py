@@ -187,9 +187,9 @@ class Run:
             is_lowered, lost = quota < before[tenant], ended & set(own)
             # Where it cannot tell which query the quota ends, it must name all that do end, in one list or the other.
             doubted = undecided & set(own)
-            lists_too_many = beyond and (rows(ended) <= quota or not (is_lowered or lost or doubted))
+            lists_too_many = beyond and (rows(ended) <= quota or not (is_lowered or lost))
             lists_too_few = lost - listed - doubted or is_lowered and rows(ended | beyond | doubted) > quota
-            counted = set(own) - ended - (beyond if doubted else set())
+            counted = set(own) - ended - (doubted - foretold.keys())
             if lists_too_many or lists_too_few or any(diffs.get(key) != foretold.get(key) for key in counted):
                 problems.append(
                     f"step {self.step}: {tenant}, whose quota goes from {before[tenant]} to {quota}:"
