@@ -31,7 +31,7 @@ The new one also has [chunks of one tenant](chunks-of-one-tenant.md), which save
 | changes of copy in the storm: by gateways | 18, 18 | 0, 8, 0 |
 | by first copies, among programs and logs | 545, 720 | 534, 257, 476 |
 | by standbys, likewise | 2,075, 1,767 | 220, 256, 222 |
-| the standbys' cores during the restore | 4 to 13 | 1 to 4, and up to 8 at its ends |
+| the standbys' cores during the restore | 3 to 13 | 1 to 4, and up to 8 at its ends |
 | outside storms: median; p99 | 133, 296; 411, 777 ms | 124, 232, 187; 358, 574, 490 ms |
 | the longest acknowledgement | 1.0, 1.1 s | 0.8, 0.9, 2.1 s |
 | peak memory | 10.4, 9.9 GiB | 9.2, 9.2, 9.2 GiB |
