@@ -212,7 +212,7 @@ impl ProgramNode {
             published,
             inlet: setup.inlet(published.max(span.since)),
             runner: setup.runner(),
-            deferral: Deferral::new(catalog.staged.is_some()),
+            deferral: Deferral::default(),
             outlet,
             relay,
             relays: RelayClient::new(RELAY_LINGER),

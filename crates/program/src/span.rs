@@ -66,7 +66,6 @@ impl Reconfigure for ProgramNode {
     fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
         self.setup.steps.shards.store(catalog.layout.shards, Relaxed);
         self.reporter.reconfigure(catalog);
-        self.deferral.is_awaited = catalog.staged.is_some();
         // Its supervisor is about to stop a node that the catalog lacks.
         if let NodeKind::Program { program, copy, .. } = self.setup.kind
             && catalog.program(program).is_some()

@@ -139,7 +139,7 @@ impl QueryEvaluator {
             checkpoint: Checkpoint::Due,
             reported: Default::default(),
             is_standby: layout.node(me).kind.is_standby(),
-            deferral: Deferral::new(catalog.staged.is_some()),
+            deferral: Deferral::default(),
             lag: LagLimit::new(catalog.network().limits.tenant_lag),
             load_began: None,
             startup: Startup::Rebuilding,
@@ -272,7 +272,6 @@ impl QueryEvaluator {
 impl Reconfigure for QueryEvaluator {
     fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
         self.reload.catalog = catalog.clone();
-        self.deferral.is_awaited = catalog.staged.is_some();
         if self.reload.is_pending() {
             return Ok(());
         }

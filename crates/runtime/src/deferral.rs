@@ -9,7 +9,7 @@
 //! *rests*: it defers small work too, of which a wide storm has much.
 //!
 //! If a first copy has stalled, all that depends on it waits, the host falls idle, and the standby goes on. It also goes
-//! on as soon as somebody reads it or a revision waits for it, and after `MAX_DEFERRAL` whatever the host does, though an evaluator at first on one core.
+//! on as soon as somebody reads it, and after `MAX_DEFERRAL` whatever the host does, though an evaluator at first on one core.
 //! Only the time of its results changes, never the results.
 
 use std::{ops::Range, time::Duration};
@@ -41,8 +41,6 @@ const CLAIM_CHECK: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub struct Deferral {
     is_unread_standby: bool,
-    /// Whether a revision is staged, which waits until all copies have caught up at once.
-    pub is_awaited: bool,
     burst: Option<Burst>,
     claim: Option<Claim>,
     /// When it last looked for the claims of others, and whether there were any.
@@ -68,11 +66,6 @@ struct Burst {
 }
 
 impl Deferral {
-    /// That of a node which starts while a revision is staged, or none is.
-    pub fn new(is_awaited: bool) -> Deferral {
-        Deferral { is_awaited, ..Deferral::default() }
-    }
-
     /// Says whether the node is a standby whose results nobody waits for. If so, its jobs also get a low priority.
     pub fn set_unread_standby(&mut self, io: &mut dyn Io, is_unread_standby: bool) {
         self.is_unread_standby = is_unread_standby;
@@ -122,7 +115,7 @@ impl Deferral {
     pub fn defer(&mut self, io: &mut dyn Io) -> Option<Instant> {
         let now = io.now();
         let ongoing = self.burst.take().filter(|burst| now - burst.last_seen < BURST_GAP);
-        if !self.is_unread_standby || self.is_awaited {
+        if !self.is_unread_standby {
             return None;
         }
         let burst = self.burst.insert(ongoing.or_else(|| Burst::begin(io))?);
@@ -183,9 +176,9 @@ mod tests {
     }
 
     /// What becomes of large work that never ends, in order.
-    fn phases(is_unread_standby: bool, is_host_busy: bool, is_awaited: bool) -> Vec<&'static str> {
+    fn phases(is_unread_standby: bool, is_host_busy: bool) -> Vec<&'static str> {
         let (mut world, mut phases) = (World::new(0), Vec::new());
-        let node = world.add("node", move |_| Ok(Deferral::new(is_awaited)));
+        let node = world.add("node", |_| Ok(Deferral::default()));
         world.set_host_busy(node, is_host_busy);
         while world.now() < MAX_DEFERRAL.end + MAX_THROTTLING + BURST_GAP {
             phases.push(world.with(node, |deferral: &mut Deferral, io| {
@@ -234,13 +227,8 @@ mod tests {
 
     #[test]
     fn only_an_unread_standby_on_a_busy_host_is_throttled_and_not_for_ever() {
-        assert_eq!(phases(true, true, false), ["deferred", "throttled", "free"]);
-        assert_eq!(phases(true, false, false), ["deferred", "free"]);
-        assert_eq!(phases(false, true, false), ["free"]);
-    }
-
-    #[test]
-    fn a_standby_that_a_revision_waits_for_defers_nothing() {
-        assert_eq!(phases(true, true, true), ["free"]);
+        assert_eq!(phases(true, true), ["deferred", "throttled", "free"]);
+        assert_eq!(phases(true, false), ["deferred", "free"]);
+        assert_eq!(phases(false, true), ["free"]);
     }
 }
