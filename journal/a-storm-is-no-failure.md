@@ -51,3 +51,15 @@ No first evaluator's own thread is full meanwhile. The clients and the gateways 
 
 The simulation's `first_copies_leave_a_host_that_stays_slow` then moved a standby from a healthy host. The controller took a standby that was 5 s behind for a sign of a slow host, since a deferral lasts 4 s at most.
 But standbys now stay with the standbys before them, so deferrals add up along a chain: it was 6.4 s behind. The margin now follows from the two limits, and is 13 s. A slow host that has only standbys is left that much later.
+
+The same cause then failed the audit's short form: beside other work that filled all cores, its first `apply` took 20 s, as a revision waits for the standbys. A trace showed a standby evaluator standing at one cut for over 7 s.
+These are single runs of debug builds at scale 0.02, with a storm, beside 64 loops of the lowest priority:
+
+| | the first `apply`, s |
+|---|---|
+| 0.7.0 | 6.9, 7.2, 7.2 |
+| deferrals add up | 20.6 |
+| no standby defers while a revision is staged (260fd442, taken out again) | 5.4, 12.3, 12.6, 12.8, 14.3, 14.8 |
+| **the wait for a busy input counts towards a standby's own deferral** | 3.1, 7.2 |
+
+The third failed since programs that a revision leaves alone are not told of it. The wider margin stays, as a standby may still wait 8 s for one that is really slow.

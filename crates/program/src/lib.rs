@@ -300,6 +300,9 @@ impl ProgramNode {
         }
         self.apply_limits();
         let (is_full, admissible) = (!self.runner.has_room(), self.admissible());
+        if self.deferral.is_unread_standby() && self.inlet.is_held_up(io.now()) {
+            self.deferral.note_wait(io);
+        }
         // A copy that is still loading stands in for nobody yet, so it does not wait.
         let deferred = match self.cut.filter(|_| !self.is_awaited()) {
             Some(_) if self.runner.has_large_step() => self.deferral.defer(io),

@@ -340,6 +340,9 @@ impl QueryEvaluator {
         if self.is_standby {
             self.inputs.set_read(io.now(), self.watches.len() > 0);
         }
+        if self.deferral.is_unread_standby() && self.inputs.is_held_up(io.now()) {
+            self.deferral.note_wait(io);
+        }
         let has_started = self.startup == Startup::Done;
         let rest = has_started.then(|| self.deferral.rest(io)).flatten().inspect(|_| self.tenants.rest());
         let collection = rest.map_or_else(|| self.work(io), Ok)?;

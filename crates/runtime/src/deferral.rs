@@ -10,6 +10,7 @@
 //!
 //! If a first copy has stalled, all that depends on it waits, the host falls idle, and the standby goes on. It also goes
 //! on as soon as somebody reads it, and after `MAX_DEFERRAL` whatever the host does, though an evaluator at first on one core.
+//! The time for which it has waited for a busy input counts towards that, or the deferrals of a chain of standbys would add up.
 //! Only the time of its results changes, never the results.
 
 use std::{ops::Range, time::Duration};
@@ -126,6 +127,11 @@ impl Deferral {
         burst.observe_host(io)?.then_some(burst.window.end.min(burst.deadline))
     }
 
+    /// To be called while its next cut waits for an input that is busy, and perhaps deferring too.
+    pub fn note_wait(&mut self, io: &mut dyn Io) {
+        self.defer(io);
+    }
+
     /// Whether large work that is no longer deferred should keep to one core, as the host is still busy.
     pub fn is_throttled(&mut self, io: &mut dyn Io) -> bool {
         let end = |burst: &Burst| (burst.deadline + MAX_THROTTLING).min(burst.last_seen + BURST_GAP);
@@ -223,6 +229,19 @@ mod tests {
         assert!((second..=second + CLAIM_CHECK).contains(&rests_for(true, second, true)));
         assert!(rests_for(false, second, false) <= WINDOW.end + step);
         assert!((MAX_DEFERRAL.start..=MAX_DEFERRAL.end).contains(&rests_for(true, Duration::MAX, false)));
+    }
+
+    #[test]
+    fn a_standby_that_has_waited_out_an_inputs_deferral_adds_none_of_its_own() {
+        let mut world = World::new(0);
+        let node = world.add("node", |_| Ok(Deferral::default()));
+        world.set_host_busy(node, true);
+        world.with(node, |deferral: &mut Deferral, io| deferral.set_unread_standby(io, true));
+        while world.now() < MAX_DEFERRAL.end {
+            world.with(node, |deferral: &mut Deferral, io| deferral.note_wait(io));
+            world.run_for(WINDOW.start);
+        }
+        assert_eq!(world.with(node, |deferral: &mut Deferral, io| deferral.defer(io)), None);
     }
 
     #[test]

@@ -245,6 +245,11 @@ impl InputStreams {
         streams.for_each(|stream| stream.inlet.set_read(now, is_read));
     }
 
+    /// Whether a view waits for a program that has said that it is busy.
+    pub(crate) fn is_held_up(&mut self, now: Instant) -> bool {
+        self.views.iter_mut().flat_map(ViewStream::streams).any(|stream| stream.inlet.is_held_up(now))
+    }
+
     /// Keeps the subscriptions going.
     pub(crate) fn poll(&mut self, io: &mut dyn Io) -> Instant {
         self.relays.poll(io, &mut self.views);
