@@ -390,7 +390,8 @@ impl Gateway {
         if self.shedder.poll(io, self.is_ready() && self.out_of_reach_since.is_none())
             && let Some(since) = self.shedder.since
         {
-            self.watches.shed(io, &mut self.shared, &self.shedder.policy, since);
+            let is_stopping = self.shedder.stopping_since.is_some();
+            self.watches.shed(io, &mut self.shared, &self.shedder.policy, since, is_stopping);
         }
         self.shedder.pinger.due()
     }

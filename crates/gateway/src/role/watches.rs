@@ -108,9 +108,20 @@ impl Watches {
     }
 
     /// Interrupts the streams that should go, and began before `since`. One that is within an event stays for now.
-    pub(super) fn shed(&mut self, io: &mut dyn Io, shared: &mut Shared, policy: &RedirectPolicy, since: Instant) {
+    ///
+    /// A subscription's stays unless the gateway `is_stopping`. Its reader may be over a retention behind what it has been sent, and
+    /// could not go on from there elsewhere.
+    pub(super) fn shed(
+        &mut self,
+        io: &mut dyn Io,
+        shared: &mut Shared,
+        policy: &RedirectPolicy,
+        since: Instant,
+        is_stopping: bool,
+    ) {
         let named = self.watches.iter().filter(|(request_id, _)| policy.sheds(request_id.0));
         let going = named.filter(|(_, watch)| watch.began < since && watch.is_between_events());
+        let going = going.filter(|(_, watch)| is_stopping || !watch.is_of_subscription());
         for request_id in Vec::from_iter(going.map(|(&request_id, _)| request_id)) {
             self.remove(io, shared, request_id);
             shared.replies.push((request_id, Reply::Interrupted));

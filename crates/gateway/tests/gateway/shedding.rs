@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
-use cutwater_gateway::{Reply, Request, WatchStart};
-use cutwater_protocol::watch::PieceKind;
+use cutwater_gateway::{Reading, Reply, Request, Watch, WatchStart};
+use cutwater_protocol::{
+    log::subscriptions::{Action, Question},
+    watch::PieceKind,
+};
 use cutwater_runtime::NodeId;
 use cutwater_topology::Publisher;
 
@@ -46,6 +49,31 @@ fn a_slow_gateway_sends_its_clients_away_serves_those_who_come_back_and_recovers
     cluster.world.run_for(3 * SECOND);
     assert!(!cluster.redirect_policy().sheds(0));
     assert_eq!(cluster.call(Request::Ready), Reply::Done);
+}
+
+/// Bug 651.
+#[test]
+fn a_slow_gateway_ends_no_stream_of_a_subscription() {
+    let (mut cluster, _) = start();
+    let name = || ("acme".into(), "s".into());
+    let Reply::Version(version) = cluster.call(Request::Subscriptions(Question::Version(name()))) else { panic!() };
+    cluster.call(Request::ChangeSubscription(name(), Action::Define { queries: None, hold_above: None, version }));
+    let Request::Watch(plain) = watch("acme", WatchStart::Snapshot { at_least: Vec::new() }) else { unreachable!() };
+    let reading = Reading { name: name().1, lease: None, renews: None, watched: None };
+    let reader = cluster.submit(Request::ReadSubscription(Watch { queries: Vec::new(), ..plain }, reading.into()));
+    let next_event = |cluster: &mut Cluster| loop {
+        match cluster.event(reader) {
+            Err(Reply::Opened(_) | Reply::Queries(_) | Reply::Sources(_)) => {}
+            event => break event,
+        }
+    };
+    assert_eq!(next_event(&mut cluster), Ok((PieceKind::Snapshot, 0)));
+
+    cluster.world.delay_messages(cluster.gateway, DELAY);
+    cluster.world.run_for(10 * SECOND);
+    assert!((0..8).all(|client| cluster.redirect_policy().sheds(client)));
+    cluster.insert("acme", 0..3);
+    assert_eq!(next_event(&mut cluster), Ok((PieceKind::Diff, 3)));
 }
 
 #[test]

@@ -249,6 +249,10 @@ impl WatchState {
         self.opened && !self.is_within_event && matches!(self.start, Start::After(_))
     }
 
+    pub(super) fn is_of_subscription(&self) -> bool {
+        self.reader.is_some()
+    }
+
     /// Fails over to a better copy, if it can.
     pub(super) fn fail_over(&mut self, context: &mut Context, reason: FailoverReason) -> Result<(), Refusal> {
         if reason == FailoverReason::Behind && self.refused_by.is_some() {
