@@ -22,6 +22,8 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [An independent check of revisions, moves, backups and explanations together](checking-changes-together.md)
 - [Checks of version 0.2](checks-of-version-0.2.md)
 - [Checks of version 0.6](checks-of-version-0.6.md)
+- [The storms in turn with 0.7.0](the-storms-in-turn-with-0.7.md)
+- [The reference in turn with 0.7.0](the-reference-in-turn-with-0.7.md)
 - [Checks of version 0.8](checks-of-version-0.8.md)
 - [A check of seals, the roll call and histories](a-check-of-seals-and-histories.md)
 - [A review of the tests that changed in version 0.6](changed-tests-of-version-0.6.md)
@@ -757,6 +759,7 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 640: a revision that was staged before a repair](bug-640-a-revision-staged-before-a-repair.md)
 - [Bug 641: messages in a backup](bug-641-messages-in-a-backup.md)
 - [Bug 650: one tenant's runaway was charged to nobody](bug-650-a-merged-diff-without-a-reason.md)
+- [Bug 651: a slow gateway sent a busy reader away](bug-651-a-slow-gateway-sent-a-busy-reader-away.md)
 - [Bug 700: killed nodes kept `up` from starting](bug-700-killed-nodes-kept-up-from-starting.md)
 - [Bug 721: a preview forgot a gap that had ended](bug-721-a-preview-forgot-a-gap-that-had-ended.md)
 - [Bug 722: a query that had waited first seemed to have grown most](bug-722-a-query-that-waited-first-seemed-to-have-grown.md)
