@@ -28,8 +28,8 @@ stayed away for two retentions, changed their queries, released diffs and ordere
 |---|---|---|
 | `replay` and orders on the pins (552, 308) | 14 runs of that driver. In ten, nodes were killed and paused, and four of those had writes of 70,000 rows. | 34,000 answers were right, and no cursor was refused. |
 | Kafka's headers (341, 342) | Read against what Kafka's cleaner leaves: empty batches, markers without records, and a scan that begins within a transaction. | Nothing. No broker was run. |
-| The table of changes (556), open files (559) | Read. | A query that is out of its subscription for a time has no `gap` for it: the table then has no rows of it. |
-| Hosts as witnesses (431) | Read. | A host's first testimony counts from when its first message is *read*. Two of the cut log's servers would have to be paused between their handshakes with it and that, through the write, the host's death and the revert. Not reproduced. |
+| The table of changes (556), open files (559) | Read. | A query that is out of its subscription for a time has no `gap` for it: the table then has no rows of it. That is [bug 770](bug-770-a-query-out-of-its-subscription.md). |
+| Hosts as witnesses (431) | Read. | A host's first testimony counts from when its first message is *read*. Two of the cut log's servers would have to be paused between their handshakes with it and that, through the write, the host's death and the revert. A second reading refuted that: the host testifies only once the server has named its cluster, which answers that first message. |
 | A huge `cutwater_generation` | A signer that puts microseconds there. | Bug 735, fixed: no revocation reached it. A generation that the next revocation would spare is refused. An earlier unknown one is served, as a restore forgets revocations. |
 | No cut for 60 s with two followers apart | Each of the three links of three hosts was cut, with six sources, also while the log servers were paused in turn. | Writes and cuts went on. The test's filter dropped all that one host sent to 127.0.0.1, and so its replies to everybody, whenever host 1 did not lead. It now spares replies. |
 

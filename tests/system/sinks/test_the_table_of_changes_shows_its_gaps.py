@@ -4,7 +4,7 @@ import re
 
 import pytest
 from harness import ROOT, Cluster, eventually
-from harness.sinks import ALARMS, FILES, await_rows, order_snapshot, select, start_sink, stop, subscribe
+from harness.sinks import ALARMS, FILES, LOW, await_rows, order_snapshot, select, start_sink, stop, subscribe
 from harness.steps import await_floor
 
 DOCUMENTED = re.search(r"```sql\n(.*?);\n```", (ROOT / "docs/sinks.md").read_text(), re.DOTALL)[1]
@@ -64,6 +64,30 @@ def test_a_row_that_came_and_went_unrecorded_leaves_a_gap(postgres, case):
 
         assert at(postgres, during) == ["a", "b", "hole"] if case == "short absence" else has_gap(postgres, during)
         assert (at(postgres, before), at(postgres, after)) == (["a"], ["a", "c"])
+
+
+@pytest.mark.bug(770)
+@pytest.mark.parametrize("was_in_it", [True, False], ids=["removed", "new"])
+def test_the_time_for_which_a_query_is_not_in_its_subscription_is_a_gap(cluster, postgres, was_in_it):
+    def record(*queries):
+        subscribe(cluster, {query: {"alarms": ALARMS, "low": LOW}[query] for query in queries})
+        await_rows(sink, postgres, [(query,) for query in queries], "SELECT query FROM cutwater_sink_tables")
+
+    sink = start_sink(cluster, postgres, *CHANGES)
+    await_rows(sink, postgres, [])
+    if not was_in_it:
+        record("low")
+    await_time(sink, postgres, before := write(cluster, insert=[["a", 1]]))
+    await_time(sink, postgres, write(cluster, insert=[["b", 1]]))
+    record("low")
+    during = write(cluster, insert=[["hole", 22]])
+    await_time(sink, postgres, write(cluster, delete=[["hole", 22]]))
+    assert has_gap(postgres, during), "it has yet to be added"
+
+    record("alarms", "low")
+    await_time(sink, postgres, after := write(cluster, insert=[["c", 1]]))
+    assert has_gap(postgres, during) and at(postgres, after) == ["a", "b", "c"]
+    assert at(postgres, before) == ["a"] if was_in_it else has_gap(postgres, before)
 
 
 RELATION = ".decl e(vm: symbol, port: number)\n"

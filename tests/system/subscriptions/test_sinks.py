@@ -223,7 +223,9 @@ def test_tables_follow_the_queries_with_any_text_and_only_differences_are_writte
 
         subscribe(cluster, "s", "low")
         assert wait_for(lambda: table(postgres) == [("a", 1)]), running.said()
-        assert [it[1:] for it in logged(postgres, "low")] == [(True, ("a", 1))]
+        of_low = "changes WHERE query = 'low'", "id, change, row->>'vm', row->'port'"
+        gap = ("gap", None, None), ("gap_end", None, None)
+        assert [it[1:] for it in table(postgres, *of_low)] == [*gap, ("insert", "a", 1)]
         assert table(postgres, '"User.x-1"', '"select"') == []
         running.signal(signal.SIGTERM)
         assert running.process.wait(60) == 0
@@ -236,8 +238,7 @@ def test_tables_follow_the_queries_with_any_text_and_only_differences_are_writte
         run(cluster, "subscription", "resnapshot", "s")
         running = sink(cluster, "postgres", "s", *flags)
         assert wait_for(lambda: table(postgres) == [("a", 1), ("c", 0)]), running.said()
-        recorded = table(postgres, "changes WHERE query = 'low'", "id, change, row->>'vm'")
-        assert [it[1:] for it in recorded] == [("insert", "a"), ("gap", None), ("gap_end", None), ("insert", "c")]
+        assert [it[1:] for it in table(postgres, *of_low)] == [*gap, ("insert", "a", 1), *gap, ("insert", "c", 0)]
 
 
 def test_large_diffs_and_then_small_ones_read_no_more_rows_than_they_delete():
