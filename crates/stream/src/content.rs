@@ -17,6 +17,7 @@ use crate::{
     },
     frame::Chunk,
     recovery::Recovered,
+    trace,
 };
 
 /// So many blocks of an unfinished cut stay in memory, for the readers that keep up with it.
@@ -51,6 +52,8 @@ pub(crate) struct Content {
     pub(crate) tail: Tail,
     /// Whether it holds nothing of a cut after `upper`.
     pub(crate) is_whole: bool,
+    /// The weight of what it holds of that cut.
+    unfinished_bytes: usize,
     pub(crate) compaction: Compaction,
 }
 
@@ -99,6 +102,7 @@ impl Content {
             recent: VecDeque::new(),
             tail: Tail { number, after: upper, chunks: Vec::new(), bytes: 0 },
             is_whole: true,
+            unfinished_bytes: 0,
             compaction: Compaction::Considered,
         };
         content.unfolded = content.weight_through(upper);
@@ -114,18 +118,20 @@ impl Content {
             self.extent.upper = cut.previous();
             self.flush()?;
         }
-        let mut chunks = chunks.peekable();
+        let (mut chunks, mut bytes) = (chunks.peekable(), if self.is_whole { 0 } else { self.unfinished_bytes });
         while let Some(chunk) = chunks.next() {
             chunk.note_marks(&mut self.gaps);
+            bytes += chunk.weight();
             self.tail.bytes += chunk.weight();
             self.tail.chunks.push(chunk);
             if self.tail.bytes >= BLOCK_BYTES {
                 self.write_tail(cut, ends && chunks.peek().is_none())?;
             }
         }
-        self.is_whole = ends;
+        (self.is_whole, self.unfinished_bytes) = (ends, bytes);
         self.extent.upper = if ends { cut } else { cut.previous() };
         if ends {
+            trace::published(&self.files.name, cut, bytes);
             self.recent.clear();
             self.close_if_at_least(SEGMENT_BYTES)?;
         }

@@ -266,6 +266,11 @@ impl Follower {
         self.publisher
     }
 
+    /// The name of the copy that it reads.
+    pub(crate) fn copy_name(&self) -> &str {
+        &self.names[self.current]
+    }
+
     /// The copy at the other end of a link, if the link is one of this follower's.
     pub(crate) fn copy_on(&self, link: Link) -> Option<usize> {
         self.copies.iter().position(|copy| copy.link == Some(link))

@@ -20,6 +20,7 @@ use crate::{
     frame::{Chunk, Frame, GAP},
     multiplexer::Multiplexer,
     rejoin::Recent,
+    trace,
 };
 
 /// One stream to follow.
@@ -360,7 +361,7 @@ impl Inlet {
             Frame::Rows(chunk) => self.receive(input, chunk)?,
             Frame::Progress { upper, floor } => {
                 let whole = self.followers[input].route.on_progress(io.now(), upper);
-                self.advance(input, whole)?;
+                self.advance(input, whole, false)?;
                 self.floor = self.floor.max(floor);
                 self.followers[input].log_failover(upper);
                 if upper < floor {
@@ -382,7 +383,7 @@ impl Inlet {
             route.on_event(io, event);
             self.floor = self.floor.max(route.floor);
             if let Some(upper) = route.upper.filter(|&upper| Some(upper) > self.multiplexer.upper(input)) {
-                self.advance(input, upper)?;
+                self.advance(input, upper, true)?;
                 self.followers[input].on_relayed(io.now());
                 check_history(&self.lineages[input], Some(upper), &self.lineage)?;
                 has_advanced = true;
@@ -492,10 +493,14 @@ impl Inlet {
         Ok(())
     }
 
-    fn advance(&mut self, input: usize, whole: Cut) -> Result<(), Fatal> {
+    fn advance(&mut self, input: usize, whole: Cut, is_relayed: bool) -> Result<(), Fatal> {
         self.finish_rejoin(input, whole)?;
+        let before = trace::is_on().then(|| self.reached()).flatten();
         if self.followers[input].rejoin.is_none() {
             self.multiplexer.advance(input, whole);
+        }
+        if let Some((from, to)) = before.and_then(|from| Some((from, self.reached()?))) {
+            trace::reached(from, to, self.held_bytes(), self.followers[input].copy_name(), is_relayed);
         }
         Ok(())
     }

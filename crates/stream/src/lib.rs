@@ -30,6 +30,7 @@ mod rejoin;
 mod relay;
 mod snapshot;
 mod stream;
+pub mod trace;
 
 pub use compaction::Policy;
 pub use delta::Delta;

@@ -570,6 +570,9 @@ impl Watch {
         }
         self.state = State::SendingDiff(at);
         let last = self.next_diffs.cut().is_none_or(|next| next > cut);
+        if last {
+            cutwater_stream::trace::diff_sent(cut);
+        }
         Ok(Some(Piece { cut, revision: tenants.revisions.id_at(cut), kind: PieceKind::Diff, runs, last }))
     }
 }
