@@ -38,7 +38,26 @@ A reader that goes back to the acknowledged state sends the same requests, and c
 
 **Bug 736.** A stream that resumed from such an id took the subscription's latest queries for its snapshot. If those had changed, the snapshot was of a later cut, or with `hold_above` the stream ended with `410`.
 
-**What is left.** A watch of queries promises exact diffs from the acknowledged cursor and no snapshot, so there a reader that is ahead has to say so. So has one that breaks off within a replay and goes on from an id of its own.
- With `hold_above`, a snapshot that cannot be had at its diff's cut is `410`.
+With `hold_above`, a snapshot that cannot be had at its diff's cut is `410`.
+
+**Watches of queries.** They were first left out, as 0.7.0 promises them exact diffs and no snapshot. No server can keep that promise and serve a reader that is ahead, in bounded space:
+
+1. Two readers get the same events and acknowledge the same cursor. One goes back to the acknowledged rows, and one keeps all that it has applied. Their requests are the same, so their streams are.
+2. A stream of exact diffs names a row only if that differs between two cuts at which the stream stops. The second reader may be at any cut that was sent, so the stream must show each row that has come and gone.
+3. So the server must keep every diff that was sent and not acknowledged. A reader that reads on and never acknowledges makes that unbounded.
+
+Some reader must therefore get something new, and the question is only which, and when.
+
+| | |
+|---|---|
+| Keep the diffs that were sent, within a quota, and `410` beyond it | A durable note before each diff is sent, a second kind of pin, and the times and positions of cuts below the floor. Beyond the quota an acknowledged cursor would expire, which breaks another promise of 0.7.0. Not built |
+| Declare that a bare `after=acked` means "I am exactly there" | Whoever has no cursor of its own, which is the reason to use `acked`, is almost never there. It stays wrong in silence |
+| **The subscriptions' rule** | Chosen. It removes a condition. A reader that replaces its rows at a snapshot, or applies it as inserts, is right if it was right before. One that insists on no snapshot fails aloud, only after a merged diff, and mends that with `replay=false` |
+
+The price is real: the audit, its probe, three hunts, the cluster's tests of promises and those of old folders all had readers that go back to the acknowledged rows. They now send `replay=false`.
+
+**A replay that breaks off.** A reader that went on from its own id, in mid-replay, looked like any reader with a cursor. To follow every merged diff with a snapshot would have hit the readers that store their cursors, and are right.
+So in a replay that nobody asked for, the ids before the tip end in `~replay`, and a stream from such an id is a replay again. With `replay=true` the ids stay as they were, as a webhook's receiver drops repeated ones.
+That replaced the special case for a browser's repeated address.
 
 **The tests.** `tests/system/subscriptions/test_replays.py`, `tests/system/sinks/test_a_receiver_without_a_cursor.py`, and `sim/src/subscriptions/replays.rs` with the planted bug `a-replay-gets-a-merged-diff`.

@@ -273,9 +273,7 @@ class BareReplayer(Replayer):
 
     def start(self, dice):
         after, is_kept = super().start(dice)
-        # Within a replay, only a reader that goes on from `acked` is taken to be ahead.
-        is_within = "acked" not in after and self.last and self.last["cut"] < self.highest
-        return after if is_within else after.removesuffix("&replay=true"), is_kept
+        return after.removesuffix("&replay=true"), is_kept
 
     def acknowledge(self, event):
         if is_provisional(event):

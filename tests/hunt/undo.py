@@ -156,7 +156,13 @@ class Reader:
             else [self.place]
         )
         is_acked, before = 0.1 <= dice < 0.25 and self.acked, starts[0]
-        after = "&after=acked" if is_acked else f"&after={before.cursor}" if before else rng.choice(["", "&stale=ok"])
+        after = (
+            "&after=acked&replay=false"
+            if is_acked
+            else f"&after={before.cursor}"
+            if before
+            else rng.choice(["", "&stale=ok"])
+        )
         began = time.time()
         response = cluster.send(
             self.subject,

@@ -29,15 +29,37 @@ const SINCE_SEPARATOR: char = '~';
 /// What stands for the acknowledged cursor.
 pub(crate) const ACKED: &str = "acked";
 
-/// What follows the cursor in the id of a merged diff that a snapshot has yet to make up for.
-const PROVISIONAL: &str = "provisional";
-
-pub(crate) fn provisional(cursor: &str) -> String {
-    format!("{cursor}{SINCE_SEPARATOR}{PROVISIONAL}")
+/// What follows the cursor in an id of a replay that the client has not asked for. A stream that resumes from the id goes on with that replay.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum ReplayTag {
+    /// The client may have applied later events.
+    Repeated,
+    /// The event is a merged diff that a snapshot has yet to make up for.
+    Provisional,
 }
 
-pub(crate) fn is_provisional(id: &str) -> bool {
-    id.split(SINCE_SEPARATOR).nth(1) == Some(PROVISIONAL)
+impl ReplayTag {
+    fn text(self) -> &'static str {
+        match self {
+            ReplayTag::Repeated => "replay",
+            ReplayTag::Provisional => "provisional",
+        }
+    }
+
+    pub(crate) fn append_to(self, cursor: &mut String) {
+        cursor.push(SINCE_SEPARATOR);
+        cursor.push_str(self.text());
+    }
+
+    pub(crate) fn of(id: &str) -> Option<ReplayTag> {
+        let second = id.split(SINCE_SEPARATOR).nth(1)?;
+        [ReplayTag::Repeated, ReplayTag::Provisional].into_iter().find(|tag| tag.text() == second)
+    }
+}
+
+/// An id without its suffixes.
+fn bare(id: &str) -> &str {
+    id.split_once(SINCE_SEPARATOR).map_or(id, |(cursor, _)| cursor)
 }
 
 /// Which answers an id's stream had: a digest of its queries, or of its subscription. That those have not changed says nothing of others.
@@ -56,12 +78,13 @@ impl Scope {
 
     /// Ends an id with the cursor since which nothing has changed, or with [`ACKED`].
     pub(crate) fn put_since(self, id: &mut Vec<u8>, since: &str) {
+        let since = bare(since);
         write!(id, "{SINCE_SEPARATOR}{since}{SINCE_SEPARATOR}{:x}", self.0).expect("a vector takes any write");
     }
 
     /// Reads that back, unless the id is of other answers. Those of 0.7.0 do not say.
     pub(crate) fn since_in(self, id: &str) -> Option<&str> {
-        let mut suffix = id.split(SINCE_SEPARATOR).skip(1);
+        let mut suffix = id.split(SINCE_SEPARATOR).skip(1 + usize::from(ReplayTag::of(id).is_some()));
         suffix.next().filter(|_| suffix.next().is_none_or(|scope| u32::from_str_radix(scope, 16) == Ok(self.0)))
     }
 }
@@ -118,8 +141,7 @@ impl FromStr for Cursor {
             let (mac, behind) = rest.split_once('-').map_or((rest, Some(0)), |(mac, behind)| (mac, word(behind)));
             Some(Cursor { cut: Cut(cut.parse().ok()?), mac: word(mac)?, behind: BehindDigest(behind?) })
         };
-        let text = text.split_once(SINCE_SEPARATOR).map_or(text, |(cursor, _)| cursor);
-        text.split_once('-').and_then(parse).ok_or_else(|| {
+        bare(text).split_once('-').and_then(parse).ok_or_else(|| {
             Refusal::new(ErrorCode::BadCursor, "that is no cursor; send an event's id, or an answer's `cursor`")
         })
     }

@@ -97,9 +97,11 @@ def test_a_query_with_parameters_can_only_be_read(cluster):
     cluster.ok("tenant:t", "PUT", "/v1/subscriptions/named", {"queries": ["all"]})
     cluster.ok("tenant:t", "PUT", "/v1/subscriptions/every", {"queries": "*"})
     cluster.register("t", "later", OF_USER)
+    cursor = cluster.ok("tenant:t", "GET", "/v1/queries/all/answer")["cursor"]
     for request in [
         ("GET", "/v1/queries/of/answer"),
         ("GET", "/v1/watch?queries=all,of"),
+        ("POST", "/v1/acks", {"queries": ["all", "of"], "cursor": cursor}),
         ("POST", "/v1/queries/of/why", {"row": ["doc-0000", 0]}),
         ("POST", "/v1/ask", {"rules": OF_USER}),
         ("PUT", "/v1/subscriptions/new", {"queries": ["of"]}),

@@ -12,6 +12,11 @@ from harness.steps import await_floor, is_served
 
 ALL = ".decl a(x: number) .output a a(x) :- e(x)."
 T, S = "tenant:t", "/v1/subscriptions/s"
+# The address of the events, that of the acknowledgements, and what else those need.
+READERS = {
+    "subscription": (f"{S}/events?", f"{S}/acks", {}),
+    "watch": ("/v1/watch?queries=all&", "/v1/acks", {"queries": ["all"]}),
+}
 
 
 def rows_after(applied):
@@ -90,20 +95,45 @@ def test_a_client_has_the_right_rows_after_a_long_absence_and_then_gets_each_dif
 
 
 @pytest.mark.bug(552)
-def test_a_reader_of_a_subscription_need_not_ask_for_a_replay(cluster):
-    applied = get_ahead(cluster)
+@pytest.mark.parametrize("kind", READERS)
+def test_a_reader_need_not_ask_for_a_replay(cluster, kind):
+    target, acks, more = READERS[kind]
+    applied = get_ahead(cluster, target, acks, **more)
     outlast_retention(cluster)
 
-    merged = next(stream(cluster, f"{S}/events?after=acked"))
+    merged = next(stream(cluster, f"{target}after=acked"))
     assert (merged["event"], merged["changes"]) == ("diff", {"all": {"delete": [], "insert": [[4]]}})
 
-    cluster.ok(T, "POST", f"{S}/acks", {"cursor": merged["cursor"]})
+    cluster.ok(T, "POST", acks, {"cursor": merged["cursor"], **more})
     for after, count in ("acked", 2), (merged["cursor"], 1):
-        again = list(islice(stream(cluster, f"{S}/events?after={after}"), count))
+        again = list(islice(stream(cluster, f"{target}after={after}"), count))
         assert rows_after([*applied, merged, *again]) == {"all": [1, 4]}
 
-    exact = stream(cluster, f"{S}/events?after=acked&replay=false")
+    exact = stream(cluster, f"{target}after=acked&replay=false")
     assert [event["event"] for event in islice(exact, 2)] == ["diff", "progress"]
+
+
+@pytest.mark.bug(552)
+@pytest.mark.parametrize("kind", READERS)
+def test_a_replay_goes_on_from_the_id_at_which_it_broke_off(kind):
+    """The reader has had 2 and 3, and the replay ends after 2. While it is away, 3 goes."""
+    target, acks, more = READERS[kind]
+    with Cluster(FILES, "--retention", "12s") as cluster:
+        cluster.register("t", "all", ALL)
+        cluster.ok(T, "PUT", S, {"queries": ["all"]})
+        applied = [next(reading := stream(cluster, target))]
+        cluster.ok(T, "POST", acks, {"cursor": applied[-1]["cursor"], **more})
+        for row in 2, 3:
+            applied += until(reading, has(cluster.write("s", insert={"e": [[row]]})))
+        reading.close()
+        applied += until(stream(cluster, f"{target}after=acked"), lambda event: event["changes"])
+        cluster.ok(T, "POST", acks, {"cursor": applied[-1]["cursor"], **more})
+        cluster.write("s", delete={"e": [[3]]})
+        await_floor(cluster)
+
+        reading = stream(cluster, f"{target}after={applied[-1]['cursor']}")
+        applied += until(reading, has(cluster.write("s", insert={"e": [[4]]})))
+        assert rows_after(applied) == {"all": [2, 4]}
 
 
 @pytest.mark.bug(552)

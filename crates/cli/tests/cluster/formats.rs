@@ -35,7 +35,9 @@ impl Served {
     /// The status and the documents of this cluster's reply.
     fn repeat(&self, cluster: &Cluster) -> (u16, Vec<Value>) {
         let token = printed(&mut cluster.command(&["token", &self.subject]));
-        let url = format!("http://127.0.0.1:{}/v1/{}", cluster.port, self.path);
+        // Its reader was exactly at the acknowledged cursor.
+        let path = self.path.replace("after=acked", "after=acked&replay=false");
+        let url = format!("http://127.0.0.1:{}/v1/{path}", cluster.port);
         let http = Client::builder().no_proxy().timeout(TIMEOUT).build().unwrap();
         let request = || http.request(self.method.parse().unwrap(), &url).bearer_auth(token.trim());
         let send = || request().body(self.body.clone()).send().ok().filter(|response| response.status() != 503);

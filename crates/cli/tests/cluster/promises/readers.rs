@@ -155,7 +155,7 @@ impl<'a> Reader<'a> {
         let start = match &base {
             Base::AtLeast(positions) => at_least(positions),
             Base::After(cursor) => format!("after={}", cursor.id),
-            Base::Acked(_) => "after=acked".to_owned(),
+            Base::Acked(_) => "after=acked&replay=false".to_owned(),
         };
         self.caller.pick_gateway();
         let (mut events, parameters) = (Vec::new(), format!("{}&progress_ms=10&{start}", self.watched()));

@@ -22,6 +22,7 @@ use utoipa::IntoParams;
 use super::revisions::confirm_refusal;
 use crate::{
     Refusal, Reply, Request,
+    cursor::ReplayTag,
     http::{
         AppState,
         encode::{PagedResponse, Step, put_json, put_text},
@@ -281,7 +282,10 @@ pub(super) async fn acknowledge(
     let Acknowledgement { queries, cursor } =
         serde_json::from_slice(&body).map_err(|error| Refusal::new(ErrorCode::BadBody, error.to_string()))?;
     let queries = query_names(queries.iter().map(String::as_str))?;
-    app.role.execute(Request::Acknowledge { tenant: owner.tenant, queries, cursor: cursor.parse()? }).await?;
+    let (tag, cursor) = (ReplayTag::of(&cursor), cursor.parse()?);
+    if tag != Some(ReplayTag::Provisional) {
+        app.role.execute(Request::Acknowledge { tenant: owner.tenant, queries, cursor }).await?;
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 

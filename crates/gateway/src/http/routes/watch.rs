@@ -16,7 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::revisions::confirm_refusal;
 use crate::{
     Reading, Refusal, Replay, Watch, WatchStart,
-    cursor::{ACKED, Scope, is_provisional},
+    cursor::{ACKED, ReplayTag, Scope},
     http::{
         AppState,
         encode::{AnswerBody, EventBody},
@@ -111,7 +111,7 @@ pub(super) struct StreamParameters {
     /// `resnapshot` begins with the snapshot that is ordered.
     after: Option<String>,
     /// Whether the client may have applied events after `after`, as one that resumes from `acked` may. A merged diff would be wrong
-    /// for it, so a snapshot comes in its place. Without it, a subscription that resumes from `acked` gets both.
+    /// for it, so a snapshot comes in its place. Without it, a stream that resumes from `acked` gets both.
     replay: Option<bool>,
     /// If `after` is the id of a `progress` event: that of the last other event, or else the `after` with which the watch began.
     /// Should `after` have expired, the stream goes on from an acknowledged cursor that lies between the two.
@@ -220,12 +220,12 @@ impl StreamParameters {
         };
         let (stale_ok, notices) = (self.stale.is_some(), self.notices.unwrap_or_default());
         let (tenant, progress) = (owner.tenant.clone(), Duration::from_millis(progress_ms));
-        // A subscription's reader acts first, and acknowledges later. A browser that repeats its address may still be ahead, too.
-        let is_from_acked = begin == WatchStart::Acked || self.after.as_deref() == Some(ACKED);
-        let replay = match self.replay {
-            _ if last_event.as_deref().or(self.after.as_deref()).is_some_and(is_provisional) => Replay::Unfinished,
-            Some(true) => Replay::Asked,
-            None if is_from_acked && queries.is_empty() => Replay::Presumed,
+        let replay = match (self.replay, last_event.as_deref().or(self.after.as_deref()).and_then(ReplayTag::of)) {
+            (_, Some(ReplayTag::Provisional)) => Replay::Unfinished,
+            (Some(true), _) => Replay::Asked,
+            (None, Some(ReplayTag::Repeated)) => Replay::Presumed,
+            // A reader acts first, and acknowledges later.
+            (None, _) if begin == WatchStart::Acked => Replay::Presumed,
             _ => Replay::No,
         };
         let partial_ok = self.partial.is_some();
@@ -242,7 +242,7 @@ impl StreamParameters {
         let since = scope.since_in(id).or(given);
         Ok(Some(match (id, since) {
             (ACKED, _) => WatchStart::Acked,
-            _ if is_provisional(id) => WatchStart::After(id.parse()?),
+            _ if ReplayTag::of(id) == Some(ReplayTag::Provisional) => WatchStart::After(id.parse()?),
             (ORDERED, _) => WatchStart::Ordered,
             (_, None) => WatchStart::After(id.parse()?),
             (_, Some(ACKED)) => WatchStart::AfterProgress { cursor: id.parse()?, unchanged_since: None },

@@ -124,7 +124,10 @@ impl WatchState {
     /// The cut log has confirmed the history of the queries that were found for an acknowledgement.
     pub(super) fn resolve_ack(&mut self, cuts: &Cuts, tip: &Tip, found: Vec<Option<Query>>) -> Result<(), Refusal> {
         let ack = self.ack.as_mut().expect("the check of an acknowledgement");
-        if let AckTarget::Queries(_, known) = &mut ack.target {
+        if let AckTarget::Queries(names, known) = &mut ack.target {
+            if let Some(index) = found.iter().position(|query| query.as_ref().is_some_and(|it| it.has_parameters)) {
+                return Err(calls::has_parameters(&names[index]));
+            }
             *known = found;
         }
         (self.start, self.stage) = (Start::Check(ack.resolve(cuts, tip)?), Stage::Resolved);

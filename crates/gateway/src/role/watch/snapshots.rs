@@ -4,7 +4,7 @@
 //! row that has come and gone since that cut is in no merged diff. It can have had none beyond the stream's tip. So a merged diff
 //! that begins before the tip gives way to a snapshot at its cut. That is after `hold_above` has let the diff go.
 //! A client that has not asked for a replay gets both. The diff's id is then *provisional*: to acknowledge it changes nothing, and
-//! a stream that resumes from it begins with the snapshot.
+//! a stream that resumes from it begins with the snapshot. Its other ids before the tip have a tag too, so that the replay outlasts the stream.
 //!
 //! **On an order.** A subscription's order takes effect at the first cut that includes it, as a change of its queries does. A reader
 //! that is before that cut skips to a snapshot there. So it passes no diff that came after the order, however often it begins again.
@@ -21,7 +21,7 @@ use cutwater_topology::Publisher;
 use super::{Context, LogPosition, Stage, WatchState, behind::BehindState, ending::gone};
 use crate::{
     EventHeader, Refusal, Replay,
-    cursor::provisional,
+    cursor::ReplayTag,
     role::{WatchStart, cuts::Cuts},
 };
 
@@ -42,11 +42,16 @@ impl WatchState {
             && matches!(self.start, Start::After(cut) if cut < self.tip)
     }
 
-    /// Gives such a piece its provisional id. Returns the cut of the snapshot that is due after the piece, if one is.
+    /// Tags the id of a piece within a replay. Returns the cut of the snapshot that is due after the piece, if one is.
     pub(super) fn qualify(&self, header: &mut Arc<EventHeader>, piece: &Piece) -> Option<Cut> {
-        let id = self.is_doubtful(piece).then(|| provisional(&header.cursor))?;
-        Arc::make_mut(header).cursor = id;
-        piece.last.then_some(piece.cut)
+        let is_repeated = self.request.replay == Replay::Presumed && piece.cut < self.tip;
+        let tag = if self.is_doubtful(piece) {
+            ReplayTag::Provisional
+        } else {
+            is_repeated.then_some(ReplayTag::Repeated)?
+        };
+        tag.append_to(&mut Arc::make_mut(header).cursor);
+        (tag == ReplayTag::Provisional && piece.last).then_some(piece.cut)
     }
 
     /// Turns to the snapshot that makes up for the merged diff at a cut.

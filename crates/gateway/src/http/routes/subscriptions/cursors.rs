@@ -23,7 +23,7 @@ use utoipa::IntoParams;
 use super::{await_cut, key, look_up, parse, summary, tip};
 use crate::{
     Cursor, Refusal, Reply, Request,
-    cursor::{ACKED, Scope, is_provisional},
+    cursor::{ACKED, ReplayTag, Scope},
     http::{
         AppState,
         extract::{Owner, OwnerWithBody, PathParameter, QueryString, query_name},
@@ -61,7 +61,7 @@ pub(in crate::http::routes) async fn acknowledge_subscription(
             return Ok(StatusCode::NO_CONTENT);
         }
         None => return Err(Refusal::new(ErrorCode::BadBody, "missing field `cursor`").into()),
-        Some(id) if is_provisional(&id) => {
+        Some(id) if ReplayTag::of(&id) == Some(ReplayTag::Provisional) => {
             renew(&app, &name, lease).await?;
             return Ok(StatusCode::NO_CONTENT);
         }
