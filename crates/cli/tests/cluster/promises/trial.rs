@@ -87,7 +87,10 @@ impl Trial {
     }
 
     pub fn up(&mut self) {
-        let mut up = self.cluster.up_command();
+        // Linux shares the CPU among sessions first. Without one of its own, it would split one share with all tests in Rust.
+        let plain = self.cluster.up_command();
+        let mut up = self.cluster.command_of("setsid", &[]);
+        up.arg(plain.get_program()).args(plain.get_args());
         up.args(&self.flags).arg("--retention").arg(humantime::format_duration(RETENTION).to_string());
         self.cluster.run(self.cluster.log(&mut up));
     }
