@@ -63,7 +63,7 @@ use self::{
     recompute::Recomputations,
     registry_client::RegistryClient,
     reload::Reload,
-    schedule::{LagLimit, Tenants},
+    schedule::{LagLimit, Starvation, Tenants},
     subscribe::Watches,
 };
 use crate::backlog::Upstream;
@@ -89,6 +89,7 @@ pub struct QueryEvaluator {
     reported: (RevisionId, Option<RevisionId>),
     is_standby: bool,
     deferral: Deferral,
+    starvation: Starvation,
     lag: LagLimit,
     /// When it first had a tenant that was loading.
     load_began: Option<Instant>,
@@ -140,6 +141,7 @@ impl QueryEvaluator {
             reported: Default::default(),
             is_standby: layout.node(me).kind.is_standby(),
             deferral: Deferral::default(),
+            starvation: Starvation::new(),
             lag: LagLimit::new(catalog.network().limits.tenant_lag),
             load_began: None,
             startup: Startup::Rebuilding,
@@ -336,7 +338,8 @@ impl QueryEvaluator {
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
-        self.deferral.set_unread_standby(io, self.is_standby && self.watches.len() == 0);
+        let yields = self.is_standby && self.watches.len() == 0 && !self.starvation.is_starved;
+        self.deferral.set_unread_standby(io, yields);
         if self.is_standby {
             self.inputs.set_read(io.now(), self.watches.len() > 0);
         }
@@ -375,6 +378,9 @@ impl QueryEvaluator {
         }
         let is_due = io.now() >= self.next_upkeep;
         if is_due {
+            if self.is_standby {
+                self.starvation.review(io.now(), &self.inputs, &self.tenants);
+            }
             self.tenants.maintain(io)?;
             self.recomputations.maintain(
                 io,

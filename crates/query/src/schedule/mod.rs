@@ -17,6 +17,7 @@ mod apply;
 mod forks;
 mod lag;
 mod pool;
+mod starvation;
 mod upkeep;
 
 use std::{
@@ -47,7 +48,7 @@ use crate::{
     tenant_id::TenantId,
 };
 
-pub(crate) use self::{lag::LagLimit, upkeep::Counts};
+pub(crate) use self::{lag::LagLimit, starvation::Starvation, upkeep::Counts};
 
 /// How many tenants are examined before the node attends to anything else.
 const STEPS_PER_POLL: usize = 128;
@@ -177,8 +178,12 @@ impl Tenants {
 
     /// The tenants and forks that have work to do or wait for some, perhaps twice. All others have come as far as the slowest stream.
     pub(crate) fn active(&self) -> impl Iterator<Item = TenantId> {
-        let waiting = self.waiting.iter().map(|&(.., id)| id);
-        self.run_queue.iter().chain(&self.throttled).copied().chain(waiting).chain(self.pool.tenants())
+        self.working().chain(self.waiting.iter().map(|&(.., id)| id))
+    }
+
+    /// Those of them that wait for no stream.
+    fn working(&self) -> impl Iterator<Item = TenantId> {
+        self.run_queue.iter().chain(&self.throttled).copied().chain(self.pool.tenants())
     }
 
     /// Whether the cut of the slowest stream is recent, and every query of a tenant that has reached it has an answer there.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cutwater_protocol::{QueryId, watch::Start};
-use cutwater_runtime::NodeId;
+use cutwater_runtime::{NodeId, deferral::MAX_STANDBY_LAG};
 
 use crate::harness::{COPIES, Harness, LINKS};
 
@@ -50,4 +50,21 @@ fn it_goes_on_at_once_when_a_watch_moves_to_it() {
     let watch = harness.subscribe(STANDBY, harness.subscription("ann", &[query], Start::After(harness.cut.previous())));
     harness.world.run_for(Duration::from_millis(200));
     assert_eq!(harness.lines(watch), ["accepted", "diff 3 +0:last"]);
+}
+
+#[test]
+fn a_host_that_stays_busy_does_not_leave_it_ever_further_behind() {
+    const STARVED_JOB: Duration = Duration::from_secs(4);
+    let (mut harness, _) = in_a_storm();
+    harness.world.delay_background_jobs(STANDBY, STARVED_JOB);
+    // A cut comes each second, and takes jobs of its own.
+    let rows = |sign| String::from_iter((2000..4000).map(|row| format!("{sign}ann:{row:01000} ")));
+    for sign in ["+", "-"].into_iter().cycle().take(40) {
+        harness.write(LINKS, &rows(sign)).cut();
+        harness.greet(STANDBY);
+        harness.world.run_for(Duration::from_secs(1));
+        let heartbeat = harness.heartbeat(STANDBY);
+        let reached = heartbeat.streams.iter().flatten().fold(heartbeat.tenants, |least, &cut| least.min(cut));
+        assert!(Duration::from_secs(harness.cut.0 - reached.0) <= MAX_STANDBY_LAG + STARVED_JOB, "at {reached:?}");
+    }
 }

@@ -106,6 +106,11 @@ impl World {
         self.nodes[node.0].machine.job_delay = delay;
     }
 
+    /// The same for its jobs of a low priority alone, as on a host that has no core to spare.
+    pub fn delay_background_jobs(&mut self, node: NodeId, delay: Duration) {
+        self.nodes[node.0].machine.background_delay = delay;
+    }
+
     /// Has a node find its host's cores all busy from now on, or all idle.
     pub fn set_host_busy(&mut self, node: NodeId, is_busy: bool) {
         self.nodes[node.0].machine.is_host_busy = Some(is_busy);

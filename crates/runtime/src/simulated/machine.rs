@@ -64,6 +64,9 @@ pub(super) struct Machine {
     pub(super) clock_error: i64,
     /// What is added to the time of each of its jobs.
     pub(super) job_delay: Duration,
+    /// What a job takes beyond that if it has a low priority, and whether the next has one.
+    pub(super) background_delay: Duration,
+    is_background: bool,
     /// Each job holds a clone until it has finished.
     job_token: Arc<()>,
     /// What is added to the time of each message that it sends.
@@ -100,6 +103,8 @@ impl Machine {
             build: Build::default(),
             clock_error: 0,
             job_delay: Duration::ZERO,
+            background_delay: Duration::ZERO,
+            is_background: false,
             job_token: Arc::default(),
             message_delay: Duration::ZERO,
             is_host_busy: None,
@@ -268,6 +273,10 @@ impl Jobs for SimulatedIo<'_> {
         Arc::strong_count(&self.machine.job_token) > 1
     }
 
+    fn set_background(&mut self, is_background: bool) {
+        self.machine.is_background = is_background;
+    }
+
     fn spawn(&mut self, work: Box<dyn FnOnce() + Send>) {
         let token = self.machine.job_token.clone();
         let work = Box::new(move || {
@@ -276,6 +285,7 @@ impl Jobs for SimulatedIo<'_> {
         });
         let job = PendingJob { work, began: self.machine.disk.operations() };
         let time = self.scheduler.after(&mut self.machine.rng, |latencies| &latencies.job) + self.machine.job_delay;
+        let time = if self.machine.is_background { time + self.machine.background_delay } else { time };
         self.scheduler.schedule(time, Action::Job(self.machine.id, self.machine.deaths, job));
     }
 }
