@@ -320,3 +320,19 @@ tests:
         expr: *firing
         exp_samples:
           - { labels: '{alertname="CutwaterSinglePointOfFailure"}', value: 1 }
+
+  - name: "a program's malformed values are told of, even those of its first load, and a tenant's are not"
+    interval: 1m
+    input_series:
+      - series: 'cutwater_undefined_expressions_total{job="cutwater", node="p-0", role="program"}'
+        values: 3x29 4x30
+      - series: 'cutwater_undefined_expressions_total{job="cutwater", node="q-0", role="query"}'
+        values: 0+1x60
+    promql_expr_test:
+      - eval_time: 1m
+        expr: *firing
+        exp_samples: &malformed
+          - { labels: '{alertname="CutwaterMalformedValues", node="p-0"}', value: 1 }
+      - { eval_time: 20m, expr: *firing, exp_samples: [] }
+      - { eval_time: 31m, expr: *firing, exp_samples: *malformed }
+      - { eval_time: 50m, expr: *firing, exp_samples: [] }

@@ -175,6 +175,19 @@ groups:
           description: "Add room, lower the quota `history`, or shorten --retention."
           runbook: "docs/operations.md#when-a-disk-is-full"
 
+      # A copy meets the values of its first load before it is first scraped, so a new series counts too.
+      - alert: CutwaterMalformedValues
+        expr: >
+          max by (job, node) (
+            increase(cutwater_undefined_expressions_total{role="program"}[15m]) > 0
+            or (cutwater_undefined_expressions_total{role="program"} > 0
+                unless cutwater_undefined_expressions_total offset 15m))
+        labels: { severity: warning }
+        annotations:
+          summary: "A rule on {{ $labels.node }} has met a malformed value, and derived nothing for it"
+          description: "`cutwater profile PROGRAM` names the rule."
+          runbook: "docs/values.md#malformed-values"
+
       - alert: CutwaterQueryFailed
         expr: max by (job) (increase(cutwater_failed_queries_total[5m])) > 0
         labels: { severity: info }

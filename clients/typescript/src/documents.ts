@@ -5,6 +5,9 @@ import { parse } from "./json.js";
 /** A string for a symbol. A number is a `number` below 2^53, and a `bigint` from there on. */
 export type Value = string | number | bigint;
 
+/** What a source's `json` column takes. */
+export type Json = Value | boolean | null | readonly Json[] | { readonly [key: string]: Json | undefined };
+
 export type Row = readonly Value[];
 
 /** How many transactions of each source are included. */

@@ -20,6 +20,7 @@ export type {
   Change,
   Cut,
   Explanation,
+  Json,
   LatestWrite,
   Meta,
   Page,

@@ -7,7 +7,7 @@
  * time, and then what is around them.
  */
 
-import type { Value } from "./documents.js";
+import type { Json, Value } from "./documents.js";
 
 /** An integer of fewer digits is exact as a `number`. */
 const MANY_DIGITS = /\d{16}/;
@@ -101,7 +101,24 @@ function parseAtOnce(text: string): unknown {
   return JSON.parse(tagged, (_, value: Record<string, string> | null) => (value?.[TAG] ? BigInt(value[TAG]) : value));
 }
 
-/** Writes one column of a row. A `number` that may have been rounded already is an error. */
+/** Writes one column of a source's row. What `JSON.stringify` would turn into `null` or `{}` is an error. */
+export function stringifyCell(value: Json): string {
+  // By itself, a fraction is far more often a mistake in a `number` column than a document.
+  return typeof value === "number" ? stringifyValue(value) : stringifyJson(value);
+}
+
+function stringifyJson(value: Json): string {
+  if (typeof value === "boolean" || (Number.isFinite(value) && !Number.isInteger(value))) return String(value);
+  if (typeof value !== "object" || value === null) return stringifyValue(value);
+  if (Array.isArray(value)) return `[${Array.from(value as Json[], stringifyJson).join()}]`;
+  if (![Object.prototype, null].includes(Object.getPrototypeOf(value) as object | null)) {
+    throw new TypeError(`an object in a column is a plain one, unlike ${String(value)}`);
+  }
+  const members = Object.entries(value).filter((member): member is [string, Json] => member[1] !== undefined);
+  return `{${members.map(([name, member]) => `${JSON.stringify(name)}:${stringifyJson(member)}`).join()}}`;
+}
+
+/** Writes a symbol or a number. A `number` that may have been rounded already is an error. */
 export function stringifyValue(value: Value | null): string {
   if (typeof value === "string") return JSON.stringify(value);
   if (typeof value === "bigint" || value === null || Number.isSafeInteger(value)) return String(value);

@@ -1,21 +1,21 @@
 /** What a caller writes, and how that is checked and encoded. */
 
-import type { Meta, Positions, Value } from "./documents.js";
+import type { Json, Meta, Positions } from "./documents.js";
 import type { Sightings } from "./history.js";
-import { stringifyValue } from "./json.js";
+import { stringifyCell } from "./json.js";
 
 /** Such as an array or a set. An iterator or a cursor is none, as it can be read only once. */
 export type Collection<Item> = Iterable<Item> & ({ readonly length: number } | { readonly size: number });
 
 /** Rows by the name of their relation. */
-export type Rows<Column = Value> = Readonly<Record<string, Collection<readonly Column[]>>>;
+export type Rows<Column = Json> = Readonly<Record<string, Collection<readonly Column[]>>>;
 
 /** Its changes apply in this order. */
 export interface Transaction {
   /** Relations to empty. Only the net change flows on. */
   clear?: readonly string[];
   /** In a relation with a key, the other columns may be null. */
-  delete?: Rows<Value | null>;
+  delete?: Rows;
   insert?: Rows;
   /** No cut holds the transaction without these positions of other sources. */
   follows?: Positions;
@@ -64,17 +64,17 @@ export function encode(transaction: Transaction, sightings: Sightings): Encoded 
   };
 }
 
-function encodeRelations(relations: Rows<Value | null> = {}): string {
+function encodeRelations(relations: Rows = {}): string {
   const members = Object.entries(relations).map(([name, rows]) => `${JSON.stringify(name)}:${encodeRows(name, rows)}`);
   return `{${members.join()}}`;
 }
 
 /** What can be read only once would be empty in a block that is repeated, and its `clear` would then stand. */
-function encodeRows(relation: string, rows: Collection<readonly (Value | null)[]>): string {
+function encodeRows(relation: string, rows: Collection<readonly Json[]>): string {
   const size = () => ("size" in rows ? rows.size : rows.length);
   const count = Symbol.iterator in Object(rows) && typeof rows === "object" && !("next" in rows) && size();
   if (typeof count === "number") {
-    const encoded = Array.from(rows, (row) => `[${row.map(stringifyValue).join()}]`);
+    const encoded = Array.from(rows, (row) => `[${row.map(stringifyCell).join()}]`);
     if (encoded.length === count && size() === count) return `[${encoded.join()}]`;
   }
   throw new TypeError(`the rows of ${relation} are an array or another collection, and no iterator; use Array.from`);

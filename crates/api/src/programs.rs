@@ -61,4 +61,7 @@ pub struct Cost {
     pub microseconds: u64,
     /// About how many rows were looked at or changed. It does not depend on the machine.
     pub work: u64,
+    /// How many rule instances have met a malformed value, or another expression without a value.
+    #[serde(default)]
+    pub malformed: u64,
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-/// Strings for symbols, and integers for numbers.
+/// Strings for symbols, integers for numbers, and any value for a source's `json` column.
 pub type Row = Vec<serde_json::Value>;
 
 /// A position for each of some sources.
@@ -24,4 +24,12 @@ pub(crate) mod schema {
     /// A row: its columns, in order.
     #[derive(ToSchema)]
     pub(crate) struct Row(Vec<Value>);
+
+    /// One column of a source's row: a string for a `symbol`, an integer for a `number`, and any value for `json`.
+    #[derive(ToSchema)]
+    pub(crate) struct SourceValue(serde_json::Value);
+
+    /// A row of a source: its columns, in order.
+    #[derive(ToSchema)]
+    pub(crate) struct SourceRow(Vec<SourceValue>);
 }

@@ -61,11 +61,11 @@ pub struct Transaction {
     pub clear: Vec<String>,
     /// Rows by relation. They apply before the inserts. Outside a relation's key, `null` matches any value.
     #[serde(deserialize_with = "each_name_once")]
-    #[schema(value_type = BTreeMap<String, Vec<schema::Row>>)]
+    #[schema(value_type = BTreeMap<String, Vec<schema::SourceRow>>)]
     pub delete: BTreeMap<String, Vec<Row>>,
     /// Rows by relation.
     #[serde(deserialize_with = "each_name_once")]
-    #[schema(value_type = BTreeMap<String, Vec<schema::Row>>)]
+    #[schema(value_type = BTreeMap<String, Vec<schema::SourceRow>>)]
     pub insert: BTreeMap<String, Vec<Row>>,
 }
 
@@ -140,10 +140,10 @@ pub struct Changes {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub clear: Vec<String>,
     /// The rows to delete from each relation. Outside a relation's key, `null` matches any value.
-    #[schema(value_type = BTreeMap<String, Vec<schema::Row>>)]
+    #[schema(value_type = BTreeMap<String, Vec<schema::SourceRow>>)]
     pub delete: BTreeMap<String, Vec<Row>>,
     /// The rows to insert into each relation.
-    #[schema(value_type = BTreeMap<String, Vec<schema::Row>>)]
+    #[schema(value_type = BTreeMap<String, Vec<schema::SourceRow>>)]
     pub insert: BTreeMap<String, Vec<Row>>,
 }
 

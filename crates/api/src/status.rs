@@ -257,7 +257,7 @@ pub struct Relation {
     pub key: Option<Vec<String>>,
     /// By the name of each last column that a row may lack, the value that it then has.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    #[schema(value_type = BTreeMap<String, crate::row::schema::Value>)]
+    #[schema(value_type = BTreeMap<String, crate::row::schema::SourceValue>)]
     pub defaults: BTreeMap<String, serde_json::Value>,
 }
 
@@ -368,7 +368,7 @@ pub struct View {
 pub struct Column {
     /// Its name.
     pub name: String,
-    /// `symbol` or `number`.
+    /// `symbol` or `number`; or in a source, `json`.
     pub r#type: String,
 }
 

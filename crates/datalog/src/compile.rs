@@ -62,19 +62,21 @@ pub fn schema(files: &[File]) -> Result<Vec<plan::Relation>, Diagnostics> {
     checked(Role::Program, files).map(|program| program.relations)
 }
 
-/// What is doubtful in a program that compiles: each computation in a recursion that nothing bounds, and each variable that is used once.
+/// What is doubtful in a program that compiles: each computation in a recursion that nothing bounds, and the slips of `lints`.
 pub fn warnings(files: &[File]) -> Vec<Diagnostic> {
     let Ok(program) = checked(Role::Program, files) else { return Vec::new() };
     with_lints(files, &limits::PROGRAM, check::warnings(&program))
 }
 
-/// The variables that are used once in a query that compiles.
+/// Those slips in a query that compiles.
 pub fn query_warnings(text: &str) -> Vec<Diagnostic> {
     with_lints(&[File::new("query", text)], &limits::QUERY, Report::default())
 }
 
 fn with_lints(files: &[File], limits: &'static limits::Limits, mut report: Report) -> Vec<Diagnostic> {
-    lints::single_variables(&syntax::parse(files, limits, &mut Report::default()), &mut report);
+    let text = syntax::parse(files, limits, &mut Report::default());
+    lints::single_variables(&text, &mut report);
+    lints::doubtful_constants(&text, &mut report);
     report.diagnostics(files).0.into_iter().map(Diagnostic::into_warning).collect()
 }
 

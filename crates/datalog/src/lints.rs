@@ -1,8 +1,14 @@
-//! Slips of the pen that leave a rule valid: a variable that is used once, and a constant that is no address.
+//! Slips of the pen that leave a rule valid: a variable that is used once, and a constant that is not what it is taken for.
 
 use std::collections::BTreeMap;
 
-use cutwater_plan::{Constant, Test, cidr::Block};
+use cutwater_plan::{
+    Constant, Functor, Test,
+    cidr::Block,
+    json,
+    value::{Fault, Members},
+};
+use cutwater_rows::{Type, Value};
 
 use crate::{
     problem::{Problem, Report, Span},
@@ -29,6 +35,42 @@ pub(crate) fn bad_addresses(text: &Text<'_>, report: &mut Report) {
     }
 }
 
+/// Reports each constant of which a functor drops a part, or can make nothing.
+pub(crate) fn doubtful_constants(text: &Text<'_>, report: &mut Report) {
+    let symbol = |argument: &Expression| match &argument.form {
+        Form::Constant(Constant::Symbol(text)) => Some((text.clone(), argument.span)),
+        _ => None,
+    };
+    for call in text.rules.iter().flat_map(|rule| Uses::of(rule).calls) {
+        let pointer = match call {
+            Form::Generate(Members::Elements | Members::Keys, arguments) => symbol(&arguments[1]),
+            Form::Apply(Functor::Builtin(builtin), arguments) if builtin.takes_parsed() => symbol(&arguments[1]),
+            _ => None,
+        };
+        if let Some((_, span)) = pointer.filter(|(text, _)| !json::is_pointer(text.as_bytes())) {
+            let problem = Problem::new(span, "this is no JSON Pointer, so it finds nothing");
+            report.add(problem.help("write one like \"/Tags/0/Key\", or \"\" for the whole document"));
+        }
+        let Form::Apply(functor, arguments) = call else { continue };
+        let [Some((text, span))] = &Vec::from_iter(arguments.iter().map(symbol))[..] else { continue };
+        let (argument, mut scratch) = ([Value::from(&**text)], Vec::new());
+        match functor {
+            Functor::ToNumber if !cutwater_plan::value::ignored_by_to_number(text.as_bytes()).is_empty() => report.add(
+                Problem::new(*span, "`to_number` reads only the whole number at the start of this")
+                    .help("`to_decimal`, `to_time` and `semver_key` read all of a symbol"),
+            ),
+            Functor::Builtin(builtin)
+                if builtin.parameters() == [Type::Symbol]
+                    && functor.apply(&argument, &mut scratch).is_none()
+                    && functor.fault(&argument) != Fault::Missing =>
+            {
+                report.add(Problem::new(*span, "this is malformed, so the expression never has a value"))
+            }
+            _ => {}
+        }
+    }
+}
+
 /// How many arguments the bodies of a text give each relation, where they first name it.
 pub(crate) fn arities(text: &Text<'_>) -> BTreeMap<String, usize> {
     let atoms = text.rules.iter().flat_map(|rule| Uses::of(rule).atoms).rev();
@@ -41,12 +83,13 @@ pub(crate) fn first_uses<'n>(rule: &Rule<'_>, names: impl Iterator<Item = &'n st
     names.map(|name| variables.get(name).map(|spans| spans[0])).collect()
 }
 
-/// Where a rule has each variable, the atoms of its body, and the arguments of its `cidr_contains`.
+/// Where a rule has each variable, the atoms of its body, the arguments of its `cidr_contains`, and its functors.
 #[derive(Default)]
 struct Uses<'r> {
     variables: BTreeMap<&'r str, Vec<Span>>,
     atoms: Vec<&'r Atom<'r>>,
     addresses: Vec<&'r Expression<'r>>,
+    calls: Vec<&'r Form<'r>>,
 }
 
 impl<'r> Uses<'r> {
@@ -77,7 +120,10 @@ impl<'r> Uses<'r> {
             match &argument.form {
                 Form::Variable(name) => self.variables.entry(name).or_default().push(argument.span),
                 Form::Wildcard | Form::Now | Form::Constant(_) => {}
-                Form::Apply(_, inner) | Form::Range(inner) => self.arguments(None, inner),
+                Form::Apply(_, inner) | Form::Range(inner) | Form::Generate(_, inner) => {
+                    self.calls.push(&argument.form);
+                    self.arguments(None, inner);
+                }
                 Form::Cast(inner, _) => self.arguments(test, std::slice::from_ref(inner)),
                 Form::Aggregate(aggregate) => {
                     self.arguments(None, std::slice::from_ref(&aggregate.target));

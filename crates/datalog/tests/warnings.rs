@@ -106,3 +106,17 @@ fn a_constant_that_is_no_address_is_refused_in_new_rules_and_compiles_in_stored_
     assert!(compile(&files).is_ok() && ambiguity::check_as_in_0_2(&files).is_ok());
     assert!(ambiguity::check_program(&[File::new("rules.dl", rules("0.0.0.0/0"))]).is_ok());
 }
+
+#[test]
+fn a_constant_of_which_a_functor_drops_a_part_or_makes_nothing_is_warned_of() {
+    let warning = |value: &str| all_warnings(&format!("d(a, {value}) :- name(a, _s).")).concat();
+    for (value, expected) in [
+        (r#"to_number("9.8")"#, "only the whole number"),
+        (r#"to_number("2020-01-01")"#, "only the whole number"),
+        (r#"to_time("2020-01-01")"#, "malformed"),
+        (r#"json_number(_s, "port")"#, "no JSON Pointer"),
+    ] {
+        assert!(warning(value).contains(expected), "{value}");
+    }
+    assert_eq!([r#"to_number("0x1f")"#, r#"json_number(_s, "/port")"#].map(warning), ["", ""]);
+}

@@ -1,6 +1,6 @@
 //! The work of tests and functors, which depends on their texts.
 
-use cutwater_plan::{Test, value::Patterns};
+use cutwater_plan::{Functor, Test, value::Patterns};
 use cutwater_rows::Value;
 
 use crate::budget::BYTES_PER_WORK;
@@ -24,6 +24,12 @@ pub fn of_test(test: Test, a: Value, b: Value, patterns: &mut Patterns) -> usize
         (Test::CidrContains | Test::NotCidrContains, _) => CIDR_WORK + of_texts(&[a, b]),
         _ => of_texts(&[a, b]),
     }
+}
+
+/// The work of a functor, which is known once it has been applied.
+#[inline]
+pub fn of_functor(functor: Functor, arguments: &[Value], result: Option<Value>) -> usize {
+    functor.weight(arguments, result) / BYTES_PER_WORK
 }
 
 /// The work of going over the texts among some values.

@@ -25,6 +25,7 @@ pub(crate) struct Changeset {
 
 #[derive(Default)]
 struct RelationChanges {
+    json_columns: Vec<usize>,
     is_cleared: bool,
     /// Each changed key, in the form that deletes its row, and the row that it has now.
     rows: HashMap<Row, Option<Row>>,
@@ -39,21 +40,27 @@ impl Changeset {
     }
 
     pub(crate) fn clear(&mut self, relation: &Relation) {
-        self.relations.insert(relation.name.clone(), RelationChanges { is_cleared: true, ..Default::default() });
+        self.relations.remove(&relation.name);
+        self.of(relation).is_cleared = true;
+    }
+
+    fn of(&mut self, relation: &Relation) -> &mut RelationChanges {
+        if !self.relations.contains_key(&relation.name) {
+            let changes = RelationChanges { json_columns: relation.json_columns(), ..Default::default() };
+            self.relations.insert(relation.name.clone(), changes);
+        }
+        self.relations.get_mut(&relation.name).expect("it is there by now")
     }
 
     pub(crate) fn set(&mut self, relation: &Relation, key: Row, row: Option<Row>) {
         self.bytes += bytes_of(row.as_ref().unwrap_or(&key));
-        self.relations.entry(relation.name.clone()).or_default().rows.insert(key, row);
+        self.of(relation).rows.insert(key, row);
     }
 
     /// Adds a row whose key nothing else changes. It is encoded while it is in the cache, and is never hashed.
     pub(crate) fn load(&mut self, relation: &Relation, row: &Row) {
-        let loaded = match self.relations.get_mut(&relation.name) {
-            Some(changes) => &mut changes.loaded,
-            None => &mut self.relations.entry(relation.name.clone()).or_default().loaded,
-        };
-        push(loaded, row, b',');
+        let RelationChanges { loaded, json_columns, .. } = self.of(relation);
+        push_row(loaded, row, json_columns);
         self.bytes += bytes_of(row);
     }
 
@@ -72,32 +79,37 @@ impl Changeset {
                 *own = changes;
             } else {
                 own.rows.extend(changes.rows);
-                own.loaded = changes.loaded;
+                (own.loaded, own.json_columns) = (changes.loaded, changes.json_columns);
             }
         }
     }
 
     /// The JSON of a transaction with these changes, and with the other fields of `head`.
     pub(crate) fn encode(self, mut head: Transaction) -> Vec<u8> {
-        let mut json = Vec::with_capacity(self.bytes);
+        let (mut json, mut deletes) = (Vec::with_capacity(self.bytes), Vec::new());
         json.extend(br#"{"insert":{"#);
-        for (name, RelationChanges { is_cleared, rows, mut loaded }) in self.relations {
+        for (name, RelationChanges { json_columns, is_cleared, rows, mut loaded }) in self.relations {
+            let mut deleted = Vec::new();
             for (key, row) in rows {
                 match row {
-                    Some(row) => push(&mut loaded, &row, b','),
-                    None => head.delete.entry(name.clone()).or_default().push(key),
+                    Some(row) => push_row(&mut loaded, &row, &json_columns),
+                    None => push_row(&mut deleted, &key, &json_columns),
                 }
             }
-            if let Some(rows) = loaded.strip_suffix(b",") {
-                push(&mut json, &name, b':');
-                [b"[", rows, b"],"].into_iter().for_each(|part| json.extend(part));
+            for (out, rows) in [(&mut json, loaded), (&mut deletes, deleted)] {
+                if let Some(rows) = rows.strip_suffix(b",") {
+                    push(out, &name, b':');
+                    [b"[", rows, b"],"].into_iter().for_each(|part| out.extend(part));
+                }
             }
             head.clear.extend(is_cleared.then_some(name));
         }
         json.pop_if(|last| *last == b',');
+        json.extend(br#"},"delete":{"#);
+        json.extend(deletes.strip_suffix(b",").unwrap_or_default());
         json.push(b'}');
         let Ok(Value::Object(fields)) = serde_json::to_value(head) else { unreachable!("a transaction is an object") };
-        for (name, value) in fields.iter().filter(|(name, _)| *name != "insert") {
+        for (name, value) in fields.iter().filter(|(name, _)| !matches!(&***name, "insert" | "delete")) {
             json.push(b',');
             push(&mut json, name, b':');
             serde_json::to_writer(&mut json, value).expect(INFALLIBLE);
@@ -110,6 +122,19 @@ impl Changeset {
 /// What a row counts for in a write. Narrow rows count for more than their JSON, which bounds how many a write has.
 pub(crate) fn bytes_of(row: &Row) -> usize {
     row.iter().map(|value| VALUE_BYTES + value.as_str().map_or(0, str::len)).sum()
+}
+
+/// With a comma after it. The text of a `json` column has been checked, and is written as it is.
+fn push_row(json: &mut Vec<u8>, row: &Row, json_columns: &[usize]) {
+    json.push(b'[');
+    for (column, value) in row.iter().enumerate() {
+        match value.as_str().filter(|_| json_columns.contains(&column)) {
+            Some(text) => json.extend(text.bytes().chain([b','])),
+            None => push(json, value, b','),
+        }
+    }
+    json.pop_if(|last| *last == b',');
+    json.extend(b"],");
 }
 
 fn push(json: &mut Vec<u8>, value: &impl Serialize, separator: u8) {

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use cutwater_api::{Row, status};
 use cutwater_client::Client;
+use cutwater_plan::json;
 use serde_json::Value;
 
 use crate::sink::retry;
@@ -43,6 +44,8 @@ pub enum ColumnType {
     Symbol,
     /// A signed integer of 64 bits.
     Number,
+    /// Any JSON. Until it is sent, a row has its canonical text, so that no number is rounded.
+    Json,
 }
 
 impl Relation {
@@ -69,11 +72,13 @@ impl Relation {
     }
 
     fn new(status::Relation { name, columns, key, defaults }: status::Relation) -> Relation {
-        let column = |status::Column { name, r#type }| Column {
-            kind: if r#type == "number" { ColumnType::Number } else { ColumnType::Symbol },
-            is_key: key.as_ref().is_some_and(|key| key.contains(&name)),
-            default: defaults.get(&name).cloned(),
-            name,
+        let column = |status::Column { name, r#type }| {
+            let (kind, default) = match (&*r#type, defaults.get(&name)) {
+                ("json", default) => (ColumnType::Json, default.map(|value| value.to_string().into())),
+                ("number", default) => (ColumnType::Number, default.cloned()),
+                (_, default) => (ColumnType::Symbol, default.cloned()),
+            };
+            Column { kind, is_key: key.as_ref().is_some_and(|key| key.contains(&name)), default, name }
         };
         Relation { name, columns: columns.into_iter().map(column).collect(), has_key: key.is_some() }
     }
@@ -81,6 +86,17 @@ impl Relation {
     /// Whether it has a key that tells rows apart. Only such a key can stand for the keys of another system.
     pub fn has_key_columns(&self) -> bool {
         self.columns.iter().any(|column| column.is_key)
+    }
+
+    /// Fails if its key has JSON, in which two keys of another system could become one.
+    pub(crate) fn check_key_is_plain(&self) -> Result<()> {
+        let column = self.columns.iter().find(|column| column.is_key && column.kind == ColumnType::Json);
+        column.map_or(Ok(()), |it| bail!("`{}` is in a key that is fed, so declare it a symbol", self.path_of(it)))
+    }
+
+    /// The indexes of its `json` columns.
+    pub fn json_columns(&self) -> Vec<usize> {
+        (0..self.columns.len()).filter(|&column| self.columns[column].kind == ColumnType::Json).collect()
     }
 
     /// Fails, naming its longest column, if a cluster would refuse a row for its size.
@@ -92,11 +108,12 @@ impl Relation {
         Ok(())
     }
 
-    /// For each column, the value that `--null` lets stand for null.
+    /// For each column, the value that `--null` lets stand for null. JSON has its own.
     pub(crate) fn nulls(&self, given: &[(String, String)]) -> Result<Vec<Option<Value>>> {
         let null = |column: &Column| {
             let given = given.iter().rfind(|(path, _)| *path == self.path_of(column));
-            given.map(|(_, text)| column.parse(text.as_bytes()).context("--null does not fit")).transpose()
+            let text = given.map(|(_, text)| &**text).or((column.kind == ColumnType::Json).then_some("null"));
+            text.map(|text| column.parse(text.as_bytes()).context("--null does not fit")).transpose()
         };
         self.columns.iter().map(null).collect()
     }
@@ -129,8 +146,13 @@ impl Column {
     /// The value that a text stands for. An error names the column.
     pub fn parse(&self, text: &[u8]) -> Result<Value> {
         let text = str::from_utf8(text).ok().with_context(|| format!("column `{}`: this is not UTF-8", self.name))?;
-        if self.kind == ColumnType::Symbol {
-            return Ok(text.into());
+        match self.kind {
+            ColumnType::Symbol => return Ok(text.into()),
+            ColumnType::Json => {
+                let canonical = json::canonical(text.as_bytes());
+                return canonical.map(Value::from).map_err(|why| anyhow!("column `{}`: {why}", self.name));
+            }
+            ColumnType::Number => {}
         }
         let number = text.trim().parse::<i64>().ok().map(Value::from);
         number.with_context(|| format!("column `{}`: {text:.60?} is not an integer of 64 bits", self.name))

@@ -5,8 +5,14 @@
 //!
 //! If a block contains an address, they have a key in common. The reverse does not hold, so the test still follows the
 //! join. But at most 31 different blocks share a prefix.
+//!
+//! An address also has a *sortable* form, such as `v4:010.001.002.003`, whose bytes compare as addresses do.
 
-use std::net::IpAddr;
+use std::{
+    fmt,
+    io::Write as _,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
+};
 
 use crate::plan::CidrSide;
 
@@ -26,11 +32,11 @@ pub struct Block {
 }
 
 impl Block {
-    /// Reads `address` or `address/length`. Bits beyond the length are ignored.
+    /// Reads `address` or `address/length`, or a sortable address. Bits beyond the length are ignored.
     pub fn parse(text: &[u8]) -> Option<Block> {
         let text = std::str::from_utf8(text).ok()?;
         let (address, length) = text.split_once('/').map_or((text, None), |(address, length)| (address, Some(length)));
-        let (bits, width) = match address.parse().ok()? {
+        let (bits, width) = match address.parse().ok().or_else(|| sortable(text))? {
             IpAddr::V4(address) => (u128::from(address.to_bits()) << (u128::BITS - u32::BITS), u32::BITS),
             IpAddr::V6(address) => (address.to_bits(), u128::BITS),
         };
@@ -39,6 +45,46 @@ impl Block {
             None => width,
         };
         Some(Block { bits: prefix(bits, length), length, width })
+    }
+
+    /// That of its prefix.
+    pub(crate) fn length(self) -> u32 {
+        self.length
+    }
+
+    pub(crate) fn first(self) -> IpAddr {
+        self.address(self.bits)
+    }
+
+    pub(crate) fn last(self) -> IpAddr {
+        self.address(self.bits | u128::MAX.unbounded_shr(self.length))
+    }
+
+    /// The address after its last, if its family has one.
+    pub(crate) fn after(self) -> Option<IpAddr> {
+        (self.bits | u128::MAX.unbounded_shr(self.length)).checked_add(1).map(|bits| self.address(bits))
+    }
+
+    fn address(self, bits: u128) -> IpAddr {
+        match self.width {
+            u32::BITS => Ipv4Addr::from_bits((bits >> (u128::BITS - u32::BITS)) as u32).into(),
+            _ => Ipv6Addr::from_bits(bits).into(),
+        }
+    }
+
+    /// Appends the sortable form of an address.
+    pub(crate) fn write_sortable(address: IpAddr, out: &mut Vec<u8>) {
+        let written = match address {
+            IpAddr::V4(address) => {
+                let [a, b, c, d] = address.octets();
+                write!(out, "v4:{a:03}.{b:03}.{c:03}.{d:03}")
+            }
+            IpAddr::V6(address) => {
+                out.extend_from_slice(b"v6");
+                address.segments().iter().try_for_each(|segment| write!(out, ":{segment:04x}"))
+            }
+        };
+        written.expect("memory takes any text");
     }
 
     /// Whether it has every address of the other.
@@ -74,6 +120,29 @@ impl Block {
     fn rounded_length(self) -> u32 {
         (self.length + ROUNDED_UP_BITS) / u8::BITS * u8::BITS
     }
+}
+
+/// As it is usually written: without a length if it is one address.
+impl fmt::Display for Block {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.first())?;
+        if self.length < self.width { write!(f, "/{}", self.length) } else { Ok(()) }
+    }
+}
+
+/// The address of which this is exactly the sortable form.
+fn sortable(text: &str) -> Option<IpAddr> {
+    let address = match text.split_at_checked(3)? {
+        ("v4:", octets) => {
+            let mut octets = octets.split('.').map(|octet| octet.parse().ok());
+            Ipv4Addr::new(octets.next()??, octets.next()??, octets.next()??, octets.next()??).into()
+        }
+        ("v6:", segments) => IpAddr::V6(segments.parse().ok()?),
+        _ => return None,
+    };
+    let mut written = Vec::new();
+    Block::write_sortable(address, &mut written);
+    (written == text.as_bytes()).then_some(address)
 }
 
 fn prefix(bits: u128, length: u32) -> u128 {

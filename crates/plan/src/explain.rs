@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::plan::{Aggregate, Atom, Constant, Expression, Length, Literal, Plan, Range, Rule, Term, Variable};
+use crate::plan::{Aggregate, Atom, Constant, Expression, Functor, Length, Literal, Plan, Range, Rule, Term, Variable};
 
 impl fmt::Display for Plan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -80,6 +80,7 @@ impl fmt::Display for Expression {
         match self {
             Expression::Variable(variable) => variable.fmt(f),
             Expression::Constant(constant) => constant.fmt(f),
+            Expression::Apply(Functor::Builtin(builtin), arguments) => write!(f, "{builtin:?}({})", list(arguments)),
             Expression::Apply(functor, arguments) => write!(f, "{functor:?}({})", list(arguments)),
         }
     }

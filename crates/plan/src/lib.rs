@@ -4,8 +4,10 @@
 
 pub mod cidr;
 pub mod clock;
+mod decimal;
 mod explain;
 pub mod goals;
+pub mod json;
 mod plan;
 pub mod preserved;
 pub mod profile;

@@ -10,6 +10,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use cutwater_rows::{Type, Value};
 use serde::{Deserialize, Serialize};
 
+use crate::value::Builtin;
+
 /// A rule as it is written: one of those whose head is of this relation.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Origin {
@@ -102,12 +104,20 @@ pub struct Relation {
     /// keep some such rows: outside the relation's stratum, nothing depends on any but the best. The relation is
     /// recursive, and has at least two columns.
     pub pruning: Option<Subsumption>,
+    /// The columns that are declared `json`, in order. Whatever enters one from outside is stored in canonical form.
+    #[serde(default)]
+    pub json_columns: Vec<usize>,
 }
 
 impl Relation {
     /// A relation that is neither an input nor an output.
     pub fn internal(name: String, columns: Vec<Column>) -> Relation {
-        Relation { name, columns, input: false, output: false, pruning: None }
+        Relation { name, columns, input: false, output: false, pruning: None, json_columns: Vec::new() }
+    }
+
+    /// The type of a column, as it is declared.
+    pub fn type_name(&self, column: usize) -> String {
+        if self.json_columns.contains(&column) { "json".to_owned() } else { self.columns[column].kind.to_string() }
     }
 
     /// Whether planning has added it, to have a row while some rule may overflow.
@@ -329,6 +339,17 @@ impl Literal {
         expressions.into_iter().flatten()
     }
 
+    /// The same, to be changed.
+    pub fn expressions_mut(&mut self) -> impl Iterator<Item = &mut Expression> {
+        let expressions = match self {
+            Literal::Test(_, a, b) => [Some(a), Some(b), None],
+            Literal::Let(_, value) => [Some(value), None, None],
+            Literal::Range(range) => [Some(&mut range.from), Some(&mut range.to), range.step.as_mut()],
+            Literal::Present(_) | Literal::Absent(_) | Literal::Aggregate(_) => [None, None, None],
+        };
+        expressions.into_iter().flatten()
+    }
+
     /// The variable that it computes.
     pub fn result(&self) -> Option<Variable> {
         match self {
@@ -451,6 +472,10 @@ pub enum Test {
     CidrContains,
     /// `!cidr_contains(a, b)`
     NotCidrContains,
+    /// `starts_with(a, b)`: a begins with b.
+    StartsWith,
+    /// `!starts_with(a, b)`
+    NotStartsWith,
 }
 
 /// A computation that has one value, or none. Its depth is limited, so it may be walked recursively.
@@ -468,10 +493,11 @@ impl Expression {
     /// Visits each functor that may overflow, with its arguments.
     pub fn visit_overflows<'e>(&'e self, visit: &mut impl FnMut(Functor, &'e [Expression])) {
         let Expression::Apply(functor, arguments) = self else { return };
-        arguments.iter().for_each(|argument| argument.visit_overflows(visit));
+        let caught = usize::from(*functor == Functor::Coalesce);
+        arguments[caught..].iter().for_each(|argument| argument.visit_overflows(visit));
         let may_overflow = match (functor, &arguments[..]) {
             (Functor::Divide, [_, Expression::Constant(divisor)]) => *divisor == Constant::Number(-1),
-            (Functor::Remainder | Functor::Cat | Functor::Substr, _) => false,
+            (Functor::Remainder | Functor::Cat | Functor::Substr | Functor::Builtin(_), _) => false,
             _ => functor.partial().is_some(),
         };
         if may_overflow {
@@ -554,6 +580,13 @@ pub enum Functor {
     FaultOf(Partial),
     /// The first of two numbers that is not 0, or else 0.
     FirstNonzero,
+    /// One that reads JSON, a time, a decimal, a version, a text or an address.
+    Builtin(Builtin),
+    /// The first of two values of one type, or if that has none for any reason, the second. It alone does not need all its arguments,
+    /// so each evaluator has a case for it.
+    Coalesce,
+    /// Of any value: 0.
+    Zero,
 }
 
 /// The functors of a text that have no value for some arguments.
@@ -571,6 +604,7 @@ pub enum Partial {
     Cat,
     Substr,
     ToNumber,
+    Builtin(Builtin),
 }
 
 /// One of the arguments of `cidr_contains`.

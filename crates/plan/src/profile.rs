@@ -39,6 +39,9 @@ pub struct Cost {
     pub time: Duration,
     /// About how many rows were looked at or changed. It does not depend on the machine.
     pub work: u64,
+    /// How many rule instances have met a malformed value, or another expression without a value.
+    #[serde(default)]
+    pub malformed: u64,
 }
 
 impl Profile {
@@ -67,7 +70,7 @@ impl Add for Cost {
     type Output = Cost;
 
     fn add(self, other: Cost) -> Cost {
-        Cost { time: self.time + other.time, work: self.work + other.work }
+        Cost { time: self.time + other.time, work: self.work + other.work, malformed: self.malformed + other.malformed }
     }
 }
 

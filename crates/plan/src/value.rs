@@ -4,6 +4,7 @@
 //!
 //! Nothing here panics or wraps on any well-typed arguments, and the time taken is linear in their size.
 
+mod builtin;
 mod fault;
 
 use std::{collections::BTreeMap, fmt::Write as _, hash::BuildHasher, io::Write as _};
@@ -15,10 +16,13 @@ use regex_automata::{
 };
 use regex_syntax::hir::{Class, Hir, HirKind, Look};
 
-pub use self::fault::Fault;
+pub use self::{
+    builtin::{Builtin, Members},
+    fault::Fault,
+};
 use crate::{
     cidr::Block,
-    plan::{Arithmetic, Extreme, Functor, Length, Test},
+    plan::{Arithmetic, Extreme, Functor, Length, Partial, Test},
 };
 
 /// A longer result of `cat` has no value. Without a limit, forty steps of doubling in one rule would fill any memory.
@@ -40,10 +44,23 @@ impl Functor {
     /// The type of the result, given that of the first argument.
     pub fn result(self, first: Type) -> Type {
         match self {
-            Functor::Min | Functor::Max => first,
+            Functor::Min | Functor::Max | Functor::Coalesce => first,
+            Functor::Builtin(builtin) => builtin.result(),
             Functor::Total(partial) => partial.functor().result(first),
             Functor::Cat | Functor::Substr | Functor::ToString => Type::Symbol,
             _ => Type::Number,
+        }
+    }
+
+    /// The work of applying it, in bytes copied or hashed. A member of a parsed document costs only its own.
+    #[inline]
+    pub fn weight(self, arguments: &[Value<'_>], result: Option<Value<'_>>) -> usize {
+        let length = |value: Option<&Value>| if let Some(Value::Symbol(text)) = value { text.len() } else { 0 };
+        match self {
+            Functor::Builtin(it) | Functor::Total(Partial::Builtin(it)) | Functor::FaultOf(Partial::Builtin(it)) => {
+                it.weight([arguments.first(), arguments.get(1)].map(length), length(result.as_ref()))
+            }
+            _ => arguments.iter().map(Some).map(length).sum(),
         }
     }
 
@@ -57,6 +74,9 @@ impl Functor {
                 write!(scratch, "{number}").ok()?;
                 Some(Symbol(scratch))
             }
+            (Functor::Builtin(builtin), _) => builtin.apply(arguments, scratch).ok(),
+            (Functor::Coalesce, _) => Some(arguments[0]),
+            (Functor::Zero, _) => Some(Number(0)),
             (Functor::Total(partial), _) => Some(partial.total(arguments, scratch)),
             (Functor::FaultOf(partial), _) => Some(Number(partial.fault_number(arguments))),
             (_, &[Number(a)]) => self.apply_to_numbers(a, 0).map(Number),
@@ -126,9 +146,13 @@ impl Functor {
             Functor::KeyHash => Some(Partition::mix(b as u64, Value::Number(a).partition_hash()) as i64),
             Functor::PartitionIndex => Some(Partition::index_of_hash(a as u64, b as u32).into()),
             Functor::Total(partial) => Some(partial.total_of_numbers(a, b)),
+            Functor::FaultOf(partial @ Partial::Builtin(_)) => Some(partial.fault_number(&[Value::Number(a)])),
             Functor::FaultOf(partial) => Some(partial.fault_number(&[a, b].map(Value::Number))),
             Functor::FirstNonzero => Some(if a != 0 { a } else { b }),
+            Functor::Coalesce => Some(a),
+            Functor::Zero => Some(0),
             Functor::Cat
+            | Functor::Builtin(_)
             | Functor::Strlen
             | Functor::Substr
             | Functor::ToNumber
@@ -189,6 +213,16 @@ fn slice(text: &[u8], start: i64, length: i64) -> Option<&[u8]> {
 
 /// As in Soufflé, `0x` and `0b` are understood, and white space before the number and anything after it are ignored.
 fn leading_number(text: &[u8]) -> Result<i64, Fault> {
+    let (sign, radix, text) = digits_of(text);
+    let mut digits = text.iter().map_while(|&byte| char::from(byte).to_digit(radix)).peekable();
+    digits.peek().ok_or(Fault::Undefined)?;
+    digits
+        .try_fold(0i64, |number, digit| number.checked_mul(radix.into())?.checked_add(sign * i64::from(digit)))
+        .ok_or(Fault::Overflow)
+}
+
+/// The sign and the radix of such a number, and the text from its first digit on.
+fn digits_of(text: &[u8]) -> (i64, u32, &[u8]) {
     let text = text.trim_ascii_start();
     let (sign, text) = match text {
         [b'-', rest @ ..] => (-1, rest),
@@ -199,11 +233,14 @@ fn leading_number(text: &[u8]) -> Result<i64, Fault> {
         [b'0', b'b', rest @ ..] => (2, rest),
         rest => (10, rest),
     };
-    let mut digits = text.iter().map_while(|&byte| char::from(byte).to_digit(radix)).peekable();
-    digits.peek().ok_or(Fault::Undefined)?;
-    digits
-        .try_fold(0i64, |number, digit| number.checked_mul(radix.into())?.checked_add(sign * i64::from(digit)))
-        .ok_or(Fault::Overflow)
+    (sign, radix, text)
+}
+
+/// What follows the number at the start of a text, if it has one.
+pub fn ignored_by_to_number(text: &[u8]) -> &[u8] {
+    let (_, radix, text) = digits_of(text);
+    let digits = text.iter().take_while(|&&byte| char::from(byte).is_digit(radix)).count();
+    if digits == 0 { &[] } else { text[digits..].trim_ascii() }
 }
 
 impl Test {
@@ -221,6 +258,8 @@ impl Test {
             (Test::NotMatches, Value::Symbol(a), Value::Symbol(b)) => patterns.matches(a, b).map(|matches| !matches),
             (Test::CidrContains, Value::Symbol(a), Value::Symbol(b)) => Some(cidr_contains(a, b)),
             (Test::NotCidrContains, Value::Symbol(a), Value::Symbol(b)) => Some(!cidr_contains(a, b)),
+            (Test::StartsWith, Value::Symbol(a), Value::Symbol(b)) => Some(a.starts_with(b)),
+            (Test::NotStartsWith, Value::Symbol(a), Value::Symbol(b)) => Some(!a.starts_with(b)),
             _ => unreachable!("{self:?} of {a:?} and {b:?} is ill typed"),
         }
     }

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use cutwater_plan::{Column, Constant, Relation};
+use cutwater_plan::{Column, Constant, Relation, json};
 use cutwater_rows::{Arity, Changes, Row, Type};
 
 use crate::{
@@ -66,13 +66,13 @@ pub(crate) fn resolve(
     let resolve = |(name, given): &(Text, Vec<DefaultEntry>)| {
         let index = report.find(name, (&source.name, "relation"), relations.iter().map(|it| &*it.name))?;
         let key = keys.get(&index).map_or(&[][..], Vec::as_slice);
-        Some((index, of_relation((name, &relations[index].columns, key), given, report)))
+        Some((index, of_relation((name, &relations[index], key), given, report)))
     };
     source.defaults.iter().filter_map(resolve).filter(|(_, defaults)| !defaults.is_empty()).collect()
 }
 
 fn of_relation(
-    (relation, columns, key): (&Text, &[Column], &[usize]),
+    (relation, Relation { columns, json_columns, .. }, key): (&Text, &Relation, &[usize]),
     given: &[DefaultEntry],
     report: &mut Errors,
 ) -> Vec<Constant> {
@@ -96,7 +96,13 @@ fn of_relation(
             let help = format!("a row can lack only its last columns: add `defaults.{relation}.{next} = VALUE`");
             report.error(column.span(), message, help);
         }
-        defaults.insert(index, value.get_ref().clone());
+        let stored = match value.get_ref() {
+            Constant::Symbol(text) if json_columns.contains(&index) => json::canonical(text.as_bytes())
+                .map_err(|why| report.error(value.span(), why.to_string(), "write its text, as in \"null\" or '{}'"))
+                .map_or(Constant::Symbol(text.clone()), |text| Constant::Symbol(text.into())),
+            other => other.clone(),
+        };
+        defaults.insert(index, stored);
     }
     if Row::encode(defaults.values().map(Constant::value)).len() > MAX_DEFAULT_BYTES {
         let help = format!("together they may have {}", ByteSize(MAX_DEFAULT_BYTES as u64));

@@ -112,9 +112,9 @@ impl Network {
     /// The same for two networks that have no difference, whatever their ids. Another build may come to another.
     pub(crate) fn digest(&self) -> u64 {
         let sources = BTreeMap::from_iter(self.sources.iter().filter(|source| !source.is_removed).map(|source| {
-            let relations = source
-                .schema()
-                .map(|(index, it)| (&it.name, (&it.columns, source.keys.get(&index), source.defaults_of(index))));
+            let relations = source.schema().map(|(index, it)| {
+                (&it.name, (&it.columns, &it.json_columns, source.keys.get(&index), source.defaults_of(index)))
+            });
             (&source.name, (BTreeMap::from_iter(relations), source.is_alone, source.expect_every))
         }));
         let programs = self

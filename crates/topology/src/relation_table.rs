@@ -27,6 +27,9 @@ pub struct Declaration {
     /// The defaults of its last columns.
     #[serde(default)]
     pub defaults: Vec<Constant>,
+    /// The indexes of the columns that hold canonical JSON.
+    #[serde(default)]
+    pub json_columns: Vec<usize>,
 }
 
 /// Why the rows of a relation would get another meaning.
@@ -63,7 +66,9 @@ impl Declaration {
     /// Fails unless it is an `earlier` one, perhaps with further last columns that have defaults.
     pub fn extends(&self, earlier: &Declaration) -> Result<(), Incompatibility> {
         let shared = self.columns.len().clamp(earlier.required().len(), earlier.columns.len());
-        if self.name != earlier.name || !self.columns.starts_with(&earlier.columns[..shared]) {
+        let is_json = |it: &Declaration, column| it.json_columns.contains(&column);
+        let has_same_json = (0..shared).all(|column| is_json(self, column) == is_json(earlier, column));
+        if self.name != earlier.name || !self.columns.starts_with(&earlier.columns[..shared]) || !has_same_json {
             return Err(Incompatibility::Columns);
         }
         if self.key != earlier.key {
@@ -148,7 +153,8 @@ impl Source {
         let relations = self.relations.iter().enumerate().map(|(index, relation)| {
             let (name, columns, key) =
                 (relation.name.clone(), relation.columns.clone(), self.keys.get(&index).cloned());
-            (!name.is_empty()).then_some(Declaration { name, columns, key, defaults: self.defaults_of(index).to_vec() })
+            let (defaults, json_columns) = (self.defaults_of(index).to_vec(), relation.json_columns.clone());
+            (!name.is_empty()).then_some(Declaration { name, columns, key, defaults, json_columns })
         });
         RelationTable { source: self.name.clone(), relations: relations.collect() }
     }

@@ -21,8 +21,8 @@ from .documents import LatestWrite, Position, Positions
 from .errors import Error, InDoubt, Refused, Unavailable
 from .gateways import Doubt, Gateways, segment
 
-Rows = Mapping[str, Collection[Sequence[str | int]]]
-"""Rows by the name of their relation."""
+Rows = Mapping[str, Collection[Sequence[Any]]]
+"""Rows by the name of their relation. A `json` column takes whatever `json.dumps` does."""
 TRANSACTION_BYTES = 256
 """What a waiting transaction counts for, beyond its JSON."""
 
@@ -320,12 +320,12 @@ def encode(
     meta: Mapping[str, Any] | None = None,
     alone: bool = False,
 ) -> bytes:
-    def values(row: Sequence[str | int]) -> list[str | int]:
+    def values(row: Sequence[Any]) -> list[Any]:
         if type(row) not in (tuple, list) and isinstance(row, str | bytes | Mapping | Set | Iterator):
             raise TypeError(f"a row is a list or a tuple of values, unlike {row!r}")
         return list(row)
 
-    def listed(relation: str, rows: Collection[Sequence[str | int]]) -> list[list[str | int]]:
+    def listed(relation: str, rows: Collection[Sequence[Any]]) -> list[list[Any]]:
         """What can be read only once would be empty in a block that is repeated, and its `clear` would then stand."""
         if isinstance(rows, Sized) and not isinstance(rows, Iterator):
             count, read = len(rows), [values(row) for row in rows]
@@ -334,7 +334,7 @@ def encode(
         kind = type(rows).__name__
         raise TypeError(f"the rows of `{relation}` are a list or another collection, unlike this {kind}; use list(…)")
 
-    def lists(rows: Rows | None) -> dict[str, list[list[str | int]]]:
+    def lists(rows: Rows | None) -> dict[str, list[list[Any]]]:
         return {relation: listed(relation, some) for relation, some in (rows or {}).items()}
 
     members = {

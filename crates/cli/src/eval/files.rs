@@ -11,8 +11,8 @@ use std::{
 use anyhow::{Context, Result};
 use cutwater_datalog::{Diagnostic, Diagnostics, File, transfer::Transfer};
 use cutwater_files::{EMPTY_ROW, Header, NOT_TEXT, Remark, RowReader, Syntax, decoded};
-use cutwater_plan::{Column, Relation};
-use cutwater_rows::{Arity, Changes, ChangesBuilder, Row, Sign};
+use cutwater_plan::{Column, Relation, json};
+use cutwater_rows::{Arity, Changes, ChangesBuilder, Row, Sign, Value};
 
 /// How many bad lines of one file are shown.
 const MAX_BAD_LINES: usize = 10;
@@ -72,8 +72,14 @@ pub fn read_rows(
     let mut reader = RowReader::new(file, &columns, Syntax::Facts(format.delimiter), header);
     let (mut rows, most_errors) = (ChangesBuilder::default(), errors.len() + MAX_BAD_LINES);
     while errors.len() < most_errors {
-        match reader.next_row() {
-            Ok(Some(values)) => rows.push_values(Sign::Insert, values.iter().copied()),
+        let pushed = reader.next_row().map(|row| row.map(|values| push_row(&mut rows, &values, relation)));
+        match pushed {
+            Ok(Some(Ok(()))) => {}
+            Ok(Some(Err(message))) => {
+                let mut error = Diagnostic::new(&File::new(name.display().to_string(), ""), 0..0, message);
+                error.line = reader.line() as usize;
+                errors.push(error);
+            }
             Ok(None) => break,
             Err(cutwater_files::Error::Io(error)) => {
                 return Err(error).with_context(|| format!("cannot read {}", name.display()));
@@ -90,6 +96,19 @@ pub fn read_rows(
         tell!("warning: {}: {warning}", name.display());
     }
     Ok(rows.finish())
+}
+
+/// Adds a row, with its `json` columns in canonical form.
+fn push_row(rows: &mut ChangesBuilder, values: &[Value], relation: &Relation) -> Result<(), String> {
+    let canonical = |&column: &usize| {
+        let text = json::canonical(values[column].to_string().as_bytes());
+        text.map_err(|why| format!("column `{}`: {why}", relation.columns[column].name))
+    };
+    let texts = relation.json_columns.iter().map(canonical).collect::<Result<Vec<_>, _>>()?;
+    let stored =
+        |(column, &value)| relation.json_columns.binary_search(&column).map_or(value, |at| texts[at][..].into());
+    rows.push_values(Sign::Insert, values.iter().enumerate().map(stored));
+    Ok(())
 }
 
 /// Sorted by value, so that two runs can be compared.

@@ -5,14 +5,17 @@
 use std::{collections::BTreeMap, fs::File, io, io::Seek, path::PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use cutwater_client::{Changes, Client};
+use cutwater_client::{Changes, Client, Row};
 use cutwater_feed::{ColumnType, Relation, Sink, begin_replacement};
 use cutwater_files::{Column, Delimiter, Header, RowReader, Syntax};
-use cutwater_rows::Type;
+use cutwater_rows::{Type, Value};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 
-use super::{notation::json_row, row_file::Origin};
+use super::{
+    notation::{json_row, read_json_texts},
+    row_file::Origin,
+};
 use crate::logging::Logging;
 
 #[derive(clap::Args)]
@@ -89,13 +92,15 @@ impl Load {
             changes.clear.extend(self.replace.then(|| name.clone()));
             let (mut reader, rows) = (input.reader(&columns, &bar)?, changes.insert.entry(name.clone()).or_default());
             while let Some(values) = reader.next_row()? {
-                rows.push(json_row(&values));
+                rows.push(input.row(&values)?);
             }
             // Of the rows with one key, the last stays.
             *rows =
                 BTreeMap::from_iter(rows.drain(..).map(|row| (json!(input.relation.key_of(&row)).to_string(), row)))
                     .into_values()
                     .collect();
+            let json_columns = input.relation.json_columns();
+            rows.iter_mut().for_each(|row| read_json_texts(row, &json_columns));
         }
         Ok(changes)
     }
@@ -147,8 +152,8 @@ impl Load {
         let (columns, mut has_rows) = (input.columns(), false);
         let mut reader = input.reader(&columns, bar)?;
         loop {
-            let Some(row) = reader.next_row()?.map(|values| json_row(&values)) else { break };
-            input.relation.check_size(&row).with_context(|| format!("line {}", reader.line()))?;
+            let Some(row) = reader.next_row()?.map(|values| input.row(&values)) else { break };
+            row.and_then(|row| input.relation.check_size(&row)).with_context(|| format!("line {}", reader.line()))?;
             has_rows = true;
         }
         if matches!(input.origin, Origin::Pipe(_)) && reader.is_within_a_line() {
@@ -174,7 +179,7 @@ impl Load {
             let columns = input.columns();
             let mut reader = input.reader(&columns, &bar)?;
             while let Some(values) = reader.next_row()? {
-                sink.insert(&input.relation, json_row(&values))?;
+                sink.insert(&input.relation, input.row(&values)?)?;
                 if !self.replace && sink.is_half_full() {
                     sink.commit(None)?;
                 }
@@ -186,6 +191,16 @@ impl Load {
 }
 
 impl Input<'_> {
+    /// A row as a sink takes it.
+    fn row(&self, values: &[Value]) -> Result<Row> {
+        let mut row = json_row(values);
+        for (value, column) in row.iter_mut().zip(&self.relation.columns).filter(|(_, it)| it.kind == ColumnType::Json)
+        {
+            *value = column.parse(value.as_str().unwrap_or_default().as_bytes())?;
+        }
+        Ok(row)
+    }
+
     fn columns(&self) -> Vec<Column<'_>> {
         let kind = |kind| if kind == ColumnType::Number { Type::Number } else { Type::Symbol };
         let columns = self.relation.columns.iter().map(|column| {

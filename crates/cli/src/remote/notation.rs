@@ -1,10 +1,12 @@
 //! Rows and positions as people write them: `placed(vm-1, "subnet 4", 22)` and `eu1:907`.
 //!
 //! A bare integer is a number, and any other bare word a symbol. A symbol that would be mistaken is quoted as in JSON.
+//! A bare JSON array or object is one symbol, whatever commas it has.
 //! A bare `_` is refused, since it reads as a wildcard and a row has none.
 //! Whatever is shown can be read back.
 
 use cutwater_client::{CutInfo, Positions, Row, show_positions};
+use serde::de::IgnoredAny;
 use serde_json::Value;
 
 const ROW_FORM: &str = "write a row as in `placed(vm-1, \"subnet 4\", 22)`";
@@ -35,8 +37,28 @@ fn parse_value(text: &str) -> Option<(Value, usize)> {
         let mut strings = serde_json::Deserializer::from_str(text).into_iter::<String>();
         return Some((strings.next()?.ok()?.into(), strings.byte_offset()));
     }
+    let mut documents = serde_json::Deserializer::from_str(text).into_iter::<IgnoredAny>();
+    if text.starts_with(['{', '[']) && documents.next()?.is_ok() {
+        let (document, rest) = text.split_at(documents.byte_offset());
+        if rest.trim_start().chars().next().is_none_or(|next| next == ',') {
+            return Some((document.into(), document.len()));
+        }
+    }
     let word = text.split(',').next()?.trim_end();
     (!word.is_empty()).then(|| (word.parse::<i64>().map_or_else(|_| word.into(), Value::from), word.len()))
+}
+
+/// Reads the symbols in some columns of a row as the JSON that they spell. Any other symbol there is a JSON string.
+pub fn read_json_texts(row: &mut Row, json_columns: &[usize]) {
+    for (_, value) in row.iter_mut().enumerate().filter(|(column, _)| json_columns.contains(column)) {
+        if let Some(json) = as_json(value) {
+            *value = json;
+        }
+    }
+}
+
+pub fn as_json(value: &Value) -> Option<Value> {
+    serde_json::from_str(value.as_str()?).ok()
 }
 
 pub fn show_row(relation: &str, row: &Row) -> String {

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, io, io::Write, thread, time::Duration};
 use anyhow::{Context, Result, ensure};
 use cutwater_api::{
     Subject,
-    programs::{Cost, Profile},
+    programs::{Cost, Profile, RuleProfile},
 };
 use indicatif::{BinaryBytes, HumanCount};
 
@@ -47,7 +47,8 @@ fn since(earlier: &Profile, mut later: Profile) -> Result<Profile> {
     ensure!(earlier.nodes == later.nodes, RESTARTED);
     let less = |now: Cost, before: Option<Cost>| {
         let microseconds = now.microseconds.checked_sub(before?.microseconds)?;
-        Some(Cost { microseconds, work: now.work.checked_sub(before?.work)? })
+        let malformed = now.malformed.checked_sub(before?.malformed)?;
+        Some(Cost { microseconds, work: now.work.checked_sub(before?.work)?, malformed })
     };
     for relation in &mut later.relations {
         let before = earlier.relations.iter().find(|it| it.name == relation.name);
@@ -66,7 +67,7 @@ fn since(earlier: &Profile, mut later: Profile) -> Result<Profile> {
 fn print(Profile { nodes, bytes, relations, rules }: &Profile) -> Result<()> {
     let total: u64 = relations.iter().map(|relation| relation.cost.microseconds).sum();
     let time = |microseconds: u64| format!("{:.1} ms", microseconds as f64 / 1000.0);
-    let cost = |Cost { microseconds, work }| {
+    let cost = |Cost { microseconds, work, .. }| {
         format!("{}\t{}%\t{}", time(microseconds), 100 * microseconds / total.max(1), HumanCount(work))
     };
     writeln!(io::stdout(), "{}: {} of memory, {} of evaluation\n", nodes.join(", "), BinaryBytes(*bytes), time(total))?;
@@ -80,7 +81,17 @@ fn print(Profile { nodes, bytes, relations, rules }: &Profile) -> Result<()> {
     writeln!(io::stdout())?;
     let lines =
         rules.iter().map(|it| format!("{}:{}\t{}\t{}", it.file, it.line, cost(it.cost), it.text.replace('\t', " ")));
-    print_first("RULE\tTIME\tSHARE\tWORK\tTEXT", lines)
+    print_first("RULE\tTIME\tSHARE\tWORK\tTEXT", lines)?;
+    let mut malformed = Vec::from_iter(rules.iter().filter(|rule| rule.cost.malformed > 0));
+    if malformed.is_empty() {
+        return Ok(());
+    }
+    malformed.sort_by_key(|rule| Reverse(rule.cost.malformed));
+    writeln!(io::stdout())?;
+    let line = |it: &&RuleProfile| {
+        format!("{}:{}\t{}\t{}", it.file, it.line, HumanCount(it.cost.malformed), it.text.replace('\t', " "))
+    };
+    print_first("RULE\tMALFORMED VALUES\tTEXT", malformed.iter().map(line))
 }
 
 fn print_first(heading: &str, lines: impl ExactSizeIterator<Item = String>) -> Result<()> {

@@ -22,7 +22,7 @@ use super::{
     ask::print_supposed,
     input,
     load::Load,
-    notation::{greatest, parse_position, parse_row},
+    notation::{as_json, greatest, parse_position, parse_row, read_json_texts},
     print_json,
 };
 use crate::unless_unread;
@@ -124,20 +124,29 @@ impl WriteRows {
             ensure!(self.terms.if_positions.is_none(), "in JSON, give each transaction its own `if_positions`");
             return self.stream(witness.as_ref(), client.with_timeout(STREAM_TIMEOUT).into_producer(&self.source));
         }
-        let mut transaction = self.given_rows();
+        let mut transaction = self.given_rows(&client)?;
         self.terms.add_to(&mut transaction);
         self.print(witness.as_ref(), client.write(&self.source, transaction)?)
     }
 
     /// Those of the command line.
-    fn given_rows(&self) -> Transaction {
+    fn given_rows(&self, client: &Client) -> Result<Transaction> {
+        let may_have_json =
+            self.insert.iter().chain(&self.delete).flat_map(|(_, row)| row).any(|it| as_json(it).is_some());
+        let relations = if may_have_json { client.relations(&self.source)? } else { Vec::new() };
         let mut transaction = Transaction::default();
         for (rows, by_relation) in [(&self.insert, &mut transaction.insert), (&self.delete, &mut transaction.delete)] {
-            for (relation, row) in rows.iter().cloned() {
+            for (relation, mut row) in rows.iter().cloned() {
+                let columns =
+                    relations.iter().filter(|it| it.name == relation).flat_map(|it| it.columns.iter().enumerate());
+                read_json_texts(
+                    &mut row,
+                    &Vec::from_iter(columns.filter(|(_, it)| it.r#type == "json").map(|(at, _)| at)),
+                );
                 by_relation.entry(relation).or_default().push(row);
             }
         }
-        transaction
+        Ok(transaction)
     }
 
     /// The transactions of the file, or else of standard input.
@@ -165,7 +174,7 @@ impl WriteRows {
             );
             rows_of(first)
         } else {
-            rows_of(self.given_rows())
+            rows_of(self.given_rows(&client)?)
         };
         let supposed = client.suppose([(self.source.clone(), changes)].into(), None)?;
         if self.json { print_json(&supposed) } else { print_supposed(&supposed) }

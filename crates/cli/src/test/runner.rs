@@ -19,6 +19,7 @@ use crate::{
         files::read,
         network::{Database, SourceRelation, read_facts},
     },
+    remote::notation::read_json_texts,
     remote::notation::{json_row, show_row},
 };
 
@@ -60,8 +61,13 @@ impl<'a> Runner<'a> {
                 }
                 Step::Load { folder } => self.load(folder),
                 Step::Write { source, file } => self.write(source, file),
-                Step::Change { sign, relation, row } => SourceRelation::find(self.network, relation)
-                    .and_then(|relation| self.sources.change(&relation, *sign, row)),
+                Step::Change { sign, relation, row } => {
+                    SourceRelation::find(self.network, relation).and_then(|relation| {
+                        let mut row = row.clone();
+                        read_json_texts(&mut row, &relation.relation.json_columns);
+                        self.sources.change(&relation, *sign, &row)
+                    })
+                }
                 Step::Expect { what, tenant, rows } => {
                     let database = derived
                         .take()

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, anyhow, ensure};
 use cutwater_api::Changes as Transaction;
-use cutwater_plan::Column;
+use cutwater_plan::{Column, json};
 use cutwater_rows::{Changes, Row, Sign, Type, Value};
 use cutwater_topology::{Network, Output};
 
@@ -40,7 +40,13 @@ impl Sources {
         let may_be_null = |column| sign == Sign::Delete && relation.key.is_some_and(|key| !key.contains(&column));
         let columns = &relation.relation.columns;
         let given = if relation.arity.default_of(row.len()).is_some() { &columns[..row.len()] } else { columns };
-        let row = encode(&relation.relation.name, given, row, may_be_null)?;
+        let mut row = row.clone();
+        for (column, value) in row.iter_mut().enumerate() {
+            if relation.relation.json_columns.contains(&column) && !(value.is_null() && may_be_null(column)) {
+                *value = json::canonical(value.to_string().as_bytes())?.into();
+            }
+        }
+        let row = encode(&relation.relation.name, given, &row, may_be_null)?;
         self.change_encoded(relation, sign, Row::from_bytes(&row));
         Ok(())
     }

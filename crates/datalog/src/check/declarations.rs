@@ -13,6 +13,8 @@ use crate::{
     transfer::{Direction, Transfer},
 };
 
+const JSON: &str = "json";
+
 pub(super) struct Declarations<'t, 'v> {
     pub role: Role<'v>,
     pub ranges: Ranges,
@@ -24,6 +26,8 @@ pub(super) struct Declarations<'t, 'v> {
     /// The clauses that `eqrel` stands for.
     pub implied: Vec<Clause>,
     types: BTreeMap<&'t str, Type>,
+    /// The subtypes of `json`, and that itself unless the text declares a type of its name.
+    json_types: BTreeSet<&'t str>,
     ids: BTreeMap<&'t str, RelationId>,
     /// Names whose declarations had an error.
     damaged: BTreeSet<&'t str>,
@@ -40,6 +44,7 @@ impl<'t, 'v> Declarations<'t, 'v> {
             transfers: Vec::new(),
             implied: Vec::new(),
             types: BTreeMap::new(),
+            json_types: BTreeSet::new(),
             ids: BTreeMap::new(),
             damaged: text.damaged.clone(),
         };
@@ -66,6 +71,10 @@ impl<'t, 'v> Declarations<'t, 'v> {
             if syntax::primitive(name.text).is_some() || *indexes.entry(name.text).or_insert(index) != index {
                 report.add(declared_twice("type", *name));
             }
+        }
+        if !indexes.contains_key(JSON) {
+            self.types.insert(JSON, Type::Symbol);
+            self.json_types.insert(JSON);
         }
         let mut waiting = vec![0; declarations.len()];
         let mut users = vec![Vec::new(); declarations.len()];
@@ -97,6 +106,9 @@ impl<'t, 'v> Declarations<'t, 'v> {
         match kinds.as_deref() {
             Some([first, rest @ ..]) if rest.iter().all(|kind| kind == first) => {
                 self.types.insert(name.text, *first);
+                if parts.iter().all(|part| self.json_types.contains(part.text)) {
+                    self.json_types.insert(name.text);
+                }
                 return;
             }
             Some(_) => report.add(
@@ -116,7 +128,9 @@ impl<'t, 'v> Declarations<'t, 'v> {
                 "float" | "unsigned" => format!("the type `{}` is not supported", name.text),
                 other => format!("there is no type `{other}`"),
             };
-            report.add(Problem::new(name.span, message).help("the types are `symbol`, `number`, and those of `.type`"));
+            report.add(
+                Problem::new(name.span, message).help("the types are `symbol`, `number`, `json`, and those of `.type`"),
+            );
         }
         kind
     }
@@ -132,6 +146,8 @@ impl<'t, 'v> Declarations<'t, 'v> {
                 continue;
             }
             let relation = self.add(name.text, columns.clone(), false);
+            let is_json = |&column: &usize| self.json_types.contains(declaration.columns[column].1.text);
+            self.relations[relation.0].json_columns = (0..columns.len()).filter(is_json).collect();
             match &columns[..] {
                 _ if !declaration.equivalence => {}
                 [a, b] if a.kind == b.kind => self.implied.extend(equivalence(relation, a.kind, declaration.span)),

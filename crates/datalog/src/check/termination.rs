@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use cutwater_plan::{Arithmetic, Constant, Functor, RelationId, Test, Variable};
+use cutwater_plan::{Arithmetic, Constant, Functor, RelationId, Test, Variable, value::Builtin};
 
 use super::{Atom, Clause, Expression, Form, Literal, Program};
 use crate::problem::{Problem, Report, Span};
@@ -140,6 +140,9 @@ impl<'a> Values<'a> {
                 (_, Motion::Confined) => Motion::Confined,
                 (Functor::Add | Functor::Saturating(Arithmetic::Add, _), _) => step(true),
                 (Functor::Subtract | Functor::Saturating(Arithmetic::Subtract, _), _) if place == 0 => step(false),
+                (Functor::Builtin(Builtin::IpNext | Builtin::SemverKey), _) => Motion::Rises(expression.span),
+                (Functor::Builtin(builtin), _) if builtin.takes_parsed() => Motion::Confined,
+                (Functor::Builtin(_) | Functor::Coalesce, _) => inner,
                 (Functor::Multiply | Functor::Saturating(Arithmetic::Multiply, _) | Functor::Cat, _) => {
                     Motion::Rises(expression.span)
                 }

@@ -188,6 +188,11 @@ impl Typer<'_, '_> {
                     });
                 }
             }
+            Literal::Test(Test::StartsWith | Test::NotStartsWith, sides) => {
+                for side in sides {
+                    self.check(side, Some(Type::Symbol), || "`starts_with` takes symbols".to_owned());
+                }
+            }
             Literal::Test(_, sides) => {
                 for side in sides {
                     self.check(side, Some(Type::Symbol), || "`contains` and `match` take symbols".to_owned());
@@ -236,6 +241,8 @@ impl Typer<'_, '_> {
         for (index, argument) in arguments.iter().enumerate() {
             let (wanted, reason) = match functor {
                 Functor::Min | Functor::Max => (first, "it is compared with one"),
+                Functor::Coalesce => (first, "the arguments of `coalesce` have one type"),
+                Functor::Builtin(builtin) => (Some(builtin.parameters()[index]), "this functor takes one here"),
                 Functor::Substr if index > 0 => (Some(Type::Number), "`substr` takes a symbol, a start and a length"),
                 Functor::Cat | Functor::Strlen | Functor::Substr | Functor::ToNumber => {
                     (Some(Type::Symbol), "this functor takes symbols")

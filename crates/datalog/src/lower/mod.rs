@@ -7,6 +7,7 @@
 mod aggregates;
 mod assembly;
 mod demand;
+mod documents;
 mod domains;
 mod magnitudes;
 mod order;
@@ -264,6 +265,7 @@ impl Lowering<'_> {
         if self.split_at_range(&head, &ordered.body)? {
             return Ok(());
         }
+        self.parse_once(&mut ordered.body);
         let origin = self.origins.get(&self.span).cloned();
         self.rules.push(Rule { origin, ..simplify::finish(head, ordered.body, &self.types) });
         Ok(())

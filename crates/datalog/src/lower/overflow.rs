@@ -377,6 +377,10 @@ fn balanced(mut parts: Vec<Expression>, combine: &impl Fn(Expression, Expression
 /// The number of an expression's first fault, unless it can have none. That has a value even where the expression has not.
 fn fault_of(expression: &Expression) -> Option<Expression> {
     let Expression::Apply(functor, arguments) = expression else { return None };
+    if let (Functor::Coalesce, [first, second]) = (functor, &arguments[..]) {
+        let none = Expression::Apply(Functor::Zero, vec![first.clone()]);
+        return fault_of(second).map(|fault| Expression::Apply(Functor::Coalesce, vec![none, fault]));
+    }
     let own =
         functor.partial().map(|it| Expression::Apply(Functor::FaultOf(it), arguments.iter().map(total).collect()));
     let faults = arguments.iter().filter_map(fault_of).chain(own);
@@ -385,5 +389,8 @@ fn fault_of(expression: &Expression) -> Option<Expression> {
 
 fn total(expression: &Expression) -> Expression {
     let Expression::Apply(functor, arguments) = expression else { return expression.clone() };
+    if let (Functor::Coalesce, [first, second]) = (functor, &arguments[..]) {
+        return Expression::Apply(*functor, vec![first.clone(), total(second)]);
+    }
     Expression::Apply(functor.partial().map_or(*functor, Functor::Total), arguments.iter().map(total).collect())
 }

@@ -9,7 +9,10 @@
 
 use std::collections::BTreeSet;
 
-use cutwater_plan::{Atom, Constant, Expression, Length, Literal, Range, Test, Variable, value::Steps};
+use cutwater_plan::{
+    Atom, Constant, Expression, Functor, Length, Literal, Range, Test, Variable,
+    value::{Builtin, Steps},
+};
 use cutwater_rows::Type;
 
 use super::{Lowering, variables};
@@ -40,6 +43,8 @@ impl Lowering<'_> {
     /// Adds a rule with an ordered body as two, if one of its ranges needs that. Returns whether it did.
     pub(super) fn split_at_range(&mut self, head: &Atom, body: &[Literal]) -> Result<bool, Problem> {
         let varying = body.iter().enumerate().filter_map(|(at, literal)| match literal {
+            // The members of a document are no more than its bytes, and both rules would parse it.
+            Literal::Range(Range { to: Expression::Apply(Functor::Builtin(Builtin::Count(_)), _), .. }) => None,
             Literal::Range(range) if constant_steps(range).is_none() => Some((at, range)),
             _ => None,
         });

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, ops::ControlFlow, rc::Rc};
 
 use cutwater_plan::{
-    RelationId, Test, Variable,
+    Functor, RelationId, Test, Variable,
     value::{Patterns, Steps},
 };
 use cutwater_rows::{Row, Value};
@@ -26,6 +26,8 @@ const PATTERN_WORK: usize = 20_000;
 /// The work of remembering a value, and the memory beyond its text.
 const MEMO_WORK: usize = 64;
 const MEMO_BYTES: usize = 128;
+/// So many parsed documents are kept.
+const KEPT_DOCUMENTS: usize = 8;
 /// An aggregate waits for the conditions that leave fewer choices than this.
 const AGGREGATE_CHOICES: usize = 2;
 /// What a subsumed row adds to the height of an instance: more than any other can have.
@@ -142,6 +144,8 @@ pub(super) struct Search<'a> {
     /// By an aggregate's result variable, and its group as a row. It is for one clause.
     pub outcomes: BTreeMap<(Variable, Vec<u8>), Memo<'a>>,
     pub patterns: Patterns,
+    /// The latest documents, the last first, each with its parsed form.
+    pub parsed: Vec<(Vec<Datum<'a>>, Option<Datum<'a>>)>,
 }
 
 /// The choices that a condition leaves.
@@ -422,12 +426,51 @@ impl<'a> Search<'a> {
         let (functor, arguments) = match &expression.form {
             Form::Variable(variable) => return bindings[variable.0].clone().map(|it| self.read(it)).transpose(),
             Form::Constant(constant) => return self.read(Datum::Borrowed(constant.value())).map(Some),
-            Form::Apply(functor, arguments) => (functor, arguments),
+            Form::Apply(Functor::Coalesce, arguments) if expression.all_variables(|it| bindings[it.0].is_some()) => {
+                let first = self.evaluate(&arguments[0], bindings)?;
+                return first.map_or_else(|| self.evaluate(&arguments[1], bindings), |first| Ok(Some(first)));
+            }
+            Form::Apply(functor @ Functor::Builtin(builtin), arguments) if builtin.parses() => {
+                return self.parse(*functor, arguments, bindings);
+            }
+            Form::Apply(functor, arguments) => (*functor, arguments),
         };
-        let Some(arguments) = self.evaluate_all(arguments, bindings)? else { return Ok(None) };
+        self.evaluate_all(arguments, bindings)?.map_or(Ok(None), |arguments| self.apply(functor, &arguments))
+    }
+
+    /// A document that has been parsed lately is known by its address, and is not read again.
+    fn parse(
+        &mut self,
+        functor: Functor,
+        arguments: &'a [Expression],
+        bindings: &Bindings<'a>,
+    ) -> Result<Option<Datum<'a>>, OverLimit> {
+        let unread = |argument: &'a Expression| match argument.variable() {
+            Some(variable) => Ok(bindings[variable.0].clone()),
+            None => self.evaluate(argument, bindings),
+        };
+        let Some(arguments) = arguments.iter().map(unread).collect::<Result<Option<Vec<_>>, _>>()? else {
+            return Ok(None);
+        };
+        let address =
+            |datum: &Datum| if let Value::Symbol(text) = datum.value() { Some(text.as_ptr_range()) } else { None };
+        let is_same = |(known, _): &(Vec<Datum>, _)| known.iter().map(address).eq(arguments.iter().map(address));
+        let parsed = match self.parsed.iter().position(is_same) {
+            Some(at) => self.parsed.remove(at).1,
+            None => self.apply(functor, &arguments)?,
+        };
+        self.parsed.insert(0, (arguments, parsed.clone()));
+        self.parsed.truncate(KEPT_DOCUMENTS);
+        Ok(parsed)
+    }
+
+    fn apply(&mut self, functor: Functor, arguments: &[Datum<'a>]) -> Result<Option<Datum<'a>>, OverLimit> {
         let (values, mut scratch) = (Vec::from_iter(arguments.iter().map(Datum::value)), Vec::new());
-        self.allowance.spend(1)?;
-        let datum = match functor.apply(&values, &mut scratch) {
+        let result = functor.apply(&values, &mut scratch);
+        // Any other functor has been paid for by reading its arguments.
+        let weight = if matches!(functor, Functor::Builtin(_)) { functor.weight(&values, result) } else { 0 };
+        self.allowance.spend(1 + weight / BYTES_PER_WORK)?;
+        let datum = match result {
             None => return Ok(None),
             Some(Value::Number(number)) => Datum::Borrowed(Value::Number(number)),
             Some(Value::Symbol(text)) => {

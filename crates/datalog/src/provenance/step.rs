@@ -122,6 +122,7 @@ impl<'a> Prover<'a> {
             ceiling: 0,
             outcomes: BTreeMap::new(),
             patterns: Default::default(),
+            parsed: Vec::new(),
         };
         let given = program.relations.iter().map(|relation| rows(inputs.get(&relation.name))).collect();
         Prover { rules, search, clauses, given, lines: BTreeMap::new(), charges: Vec::new() }

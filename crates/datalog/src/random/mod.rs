@@ -12,7 +12,8 @@ use fastrand::Rng;
 
 use crate::{diagnostic::File, reference::Database};
 
-const WORDS: Vocabulary = Vocabulary { symbols: &["a", "b", "ab", "", "é", "1"], symbol_percent: 25, cidr_percent: 0 };
+const WORDS: Vocabulary =
+    Vocabulary { symbols: &["a", "b", "ab", "", "é", "1"], symbol_percent: 25, cidr_percent: 0, builtin_percent: 0 };
 const ADDRESSES: Vocabulary = Vocabulary {
     symbols: &[
         "0.0.0.0/0",
@@ -29,12 +30,34 @@ const ADDRESSES: Vocabulary = Vocabulary {
     ],
     symbol_percent: 70,
     cidr_percent: 60,
+    builtin_percent: 0,
 };
 /// Symbols that are spelt like placeholders, sentinels, separators or the names that planning gives.
 const LOOKALIKES: Vocabulary = Vocabulary {
     symbols: &["$0", "$1", "$2", "$3", "", "\n", "now()", "r0#errors"],
     symbol_percent: 70,
     cidr_percent: 0,
+    builtin_percent: 0,
+};
+/// Documents, times, decimals, versions and addresses, some of them malformed.
+const VALUES: Vocabulary = Vocabulary {
+    symbols: &[
+        r#"{"a": [1,2,2,null], "b": "a,B"}"#,
+        r#"{"b":{"a":3},"a":"10.1.0.0/21"}"#,
+        r#"[{"a":1},{"a":"a"},{"b":[]},"a"]"#,
+        r#"{"a":9223372036854775807}"#,
+        "{",
+        "1",
+        "a",
+        " a,b,a",
+        "1.5",
+        "1.0.0-a",
+        "10.1.7.1",
+        "1970-01-01T00:00:03Z",
+    ],
+    symbol_percent: 65,
+    cidr_percent: 0,
+    builtin_percent: 75,
 };
 const MAX_INPUT_ROWS: usize = 14;
 
@@ -48,6 +71,8 @@ struct Vocabulary {
     /// How many of the columns hold symbols, and how many of the bodies test `cidr_contains`.
     symbol_percent: usize,
     cidr_percent: usize,
+    /// How many of the expressions read real values.
+    builtin_percent: usize,
 }
 
 /// Whether a sum or an expression may have terms that keep it from fitting.
@@ -102,7 +127,11 @@ impl Case {
 
     fn generate(seed: u64, numbers: Numbers, words: &'static Vocabulary) -> Case {
         let mut rng = Rng::with_seed(seed);
-        let vocabulary = if rng.usize(..5) == 0 { &ADDRESSES } else { words };
+        let vocabulary = match rng.usize(..5) {
+            0 => &ADDRESSES,
+            1 => &VALUES,
+            _ => words,
+        };
         let inputs =
             Vec::from_iter((0..rng.usize(2..5)).map(|index| vocabulary.relation(&mut rng, format!("in{index}"), true)));
         let (mut known, mut rules) = (inputs.clone(), String::new());

@@ -90,6 +90,10 @@ impl Writer<'_> {
         for _ in 0..pick(self.rng, &[0, 0, 1, 1, 1, 2, 3]) >> self.depth.min(1) {
             let literal = match self.rng.usize(..12) {
                 0..4 if self.depth < MAX_AGGREGATE_DEPTH => self.aggregate(),
+                5 | 6 | 8 if self.reads_values() => {
+                    let generator = self.generator(1);
+                    format!("{} = {generator}", self.result(Type::Symbol))
+                }
                 4 | 5 => self.equation(),
                 6 => self.range(),
                 7 if self.depth == 0 => self.disjunction(),
@@ -171,6 +175,9 @@ impl Writer<'_> {
                 let argument = |kind| if self.chance(30) { "_".to_owned() } else { self.expression(kind, 1) };
                 let arguments: Vec<_> = relation.columns.iter().map(|column| column.kind).map(argument).collect();
                 format!("!{}({})", relation.name, arguments.join(", "))
+            }
+            5 if self.reads_values() => {
+                format!("{not}starts_with({}, {})", self.expression(Type::Symbol, 1), self.term(Type::Symbol))
             }
             5 if self.chance(70) => format!("{not}contains({}, {})", self.term(Type::Symbol), self.term(Type::Symbol)),
             5 => format!(
@@ -262,9 +269,50 @@ impl Writer<'_> {
         }
     }
 
+    fn reads_values(&mut self) -> bool {
+        self.vocabulary.builtin_percent > 0 && self.chance(self.vocabulary.builtin_percent)
+    }
+
+    fn pointer(&mut self) -> &'static str {
+        pick(self.rng, &[r#""""#, r#""""#, r#""/a""#, r#""/a""#, r#""/b""#, r#""/b/a""#, r#""/0/a""#, r#""/a/1""#])
+    }
+
+    fn generator(&mut self, depth: usize) -> String {
+        let text = self.expression(Type::Symbol, depth);
+        match pick(self.rng, &["json_each", "json_each", "json_keys", "split"]) {
+            "split" => format!("split({text}, {:?})", pick(self.rng, &[",", ",", "a", ""])),
+            name => format!("{name}({text}, {})", self.pointer()),
+        }
+    }
+
+    fn builtin(&mut self, kind: Type, depth: usize) -> String {
+        let (text, pointer) = (self.expression(Type::Symbol, depth - 1), self.pointer());
+        match (kind, self.rng.usize(..10)) {
+            (_, 0..4) => {
+                let first = if self.chance(70) { self.builtin(kind, depth) } else { self.expression(kind, depth - 1) };
+                let is_generator = ["json_each", "json_keys", "split"].iter().any(|name| first.starts_with(name));
+                let first = if is_generator { format!("trim({first})") } else { first };
+                format!("coalesce({first}, {})", self.expression(kind, depth - 1))
+            }
+            (Type::Number, 4..7) => format!("json_number({text}, {pointer})"),
+            (Type::Number, 7) => format!("to_decimal({text}, {})", self.term(Type::Number)),
+            (Type::Number, _) => format!("{}({text})", pick(self.rng, &["to_time", "cidr_length", "ip_family"])),
+            (Type::Symbol, 4 | 5) => format!("{}({text}, {pointer})", pick(self.rng, &["json_text", "json_value"])),
+            (Type::Symbol, 6) => self.generator(depth - 1),
+            (Type::Symbol, 7) => format!("from_time({})", self.expression(Type::Number, depth - 1)),
+            (Type::Symbol, _) => {
+                let names = ["lower", "upper", "trim", "semver_key", "ip_first", "ip_last", "ip_next", "ip_text"];
+                format!("{}({text})", pick(self.rng, &names))
+            }
+        }
+    }
+
     fn expression(&mut self, kind: Type, depth: usize) -> String {
         if depth == 0 || self.chance(if depth == 1 { 55 } else { 5 }) {
             return self.term(kind);
+        }
+        if self.reads_values() {
+            return self.builtin(kind, depth);
         }
         let choice = self.rng.usize(..12);
         let operator =

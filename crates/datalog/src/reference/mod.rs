@@ -10,7 +10,7 @@ mod overflow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_plan::{
-    Constant, Extreme, RuleError, Subsumption, Test, Variable,
+    Constant, Extreme, Functor, RuleError, Subsumption, Test, Variable,
     value::{Fault, Patterns, Steps},
 };
 use cutwater_rows::Value;
@@ -252,6 +252,9 @@ fn value_or_fault(expression: &Expression, bindings: &Bindings) -> Result<Consta
     match &expression.form {
         Form::Variable(variable) => bindings[variable.0].clone().ok_or(Fault::Undefined),
         Form::Constant(constant) => Ok(constant.clone()),
+        Form::Apply(Functor::Coalesce, arguments) if is_known(expression, bindings) => {
+            value_or_fault(&arguments[0], bindings).or_else(|_| value_or_fault(&arguments[1], bindings))
+        }
         Form::Apply(functor, arguments) => {
             let arguments: Vec<_> =
                 arguments.iter().map(|it| value_or_fault(it, bindings)).collect::<Result<_, _>>()?;

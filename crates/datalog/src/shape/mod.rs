@@ -236,15 +236,7 @@ fn replace_constants(rule: &mut Rule, replacement: &mut impl FnMut(&mut Constant
             Expression::Apply(_, arguments) => arguments.iter_mut().for_each(|it| within(it, replacement)),
         }
     }
-    for literal in &mut rule.body {
-        let expressions = match literal {
-            Literal::Test(_, a, b) => [Some(a), Some(b), None],
-            Literal::Let(_, value) => [Some(value), None, None],
-            Literal::Range(range) => [Some(&mut range.from), Some(&mut range.to), range.step.as_mut()],
-            Literal::Present(_) | Literal::Absent(_) | Literal::Aggregate(_) => continue,
-        };
-        expressions.into_iter().flatten().for_each(|expression| within(expression, replacement));
-    }
+    rule.body.iter_mut().flat_map(Literal::expressions_mut).for_each(|expression| within(expression, replacement));
     let atoms = rule.body.iter_mut().filter_map(Literal::atom_mut).chain([&mut rule.head]);
     for term in atoms.flat_map(|atom| &mut atom.terms) {
         if let Term::Constant(constant) = term

@@ -2,7 +2,10 @@
 
 use std::net::Ipv4Addr;
 
-use cutwater_plan::{Constant, Functor};
+use cutwater_plan::{
+    Constant, Functor,
+    value::{Builtin, Members},
+};
 use cutwater_rows::Type;
 
 use super::{
@@ -58,7 +61,9 @@ impl<'t> Parser<'t> {
     fn node(&mut self, start: Span, form: Form<'t>) -> Parsed<Expression<'t>> {
         let depth = 1 + match &form {
             Form::Variable(_) | Form::Wildcard | Form::Now | Form::Constant(_) => 0,
-            Form::Apply(_, parts) | Form::Range(parts) => parts.iter().map(|part| part.depth).max().unwrap_or(0),
+            Form::Apply(_, parts) | Form::Range(parts) | Form::Generate(_, parts) => {
+                parts.iter().map(|part| part.depth).max().unwrap_or(0)
+            }
             Form::Cast(inner, _) => inner.depth,
             Form::Aggregate(_) => self.deepest,
         };
@@ -163,17 +168,29 @@ impl<'t> Parser<'t> {
             self.expect("(").and_then(|()| self.expect(")"))?;
             return self.node(name.span, Form::Now);
         }
-        let (functor, arity) = functor(name)?;
-        let arguments = self.list(Self::expression)?;
-        let message = match (arity, functor, arguments.len()) {
-            (_, None, 2 | 3) => return self.node(name.span, Form::Range(arguments)),
-            (Some(arity), Some(functor), given) if given == arity => {
+        let callee = callee(name)?;
+        let mut arguments = self.list(Self::expression)?;
+        let wanted = match (callee, arguments.len()) {
+            (Callee::Range, 2 | 3) => return self.node(name.span, Form::Range(arguments)),
+            (Callee::Generator(members), 2) => return self.node(name.span, Form::Generate(members, arguments)),
+            (Callee::Fixed(functor, arity), given) if given == arity => {
+                if matches!(functor, Functor::Builtin(builtin) if builtin.takes_parsed()) {
+                    let Expression { span, depth, .. } = arguments[0];
+                    let form = Form::Apply(Functor::Builtin(Builtin::Parse), vec![arguments.remove(0)]);
+                    arguments.insert(0, Expression { form, span, depth });
+                }
                 return self.node(name.span, Form::Apply(functor, arguments));
             }
-            (None, Some(functor), 1..) => return self.chain(name.span, functor, arguments),
-            (_, None, _) => "`range` takes 2 or 3 arguments".to_owned(),
-            (arity, ..) => format!("`{}` takes {}", name.text, crate::problem::counted(arity.unwrap_or(2), "argument")),
+            (Callee::Chain(Functor::Coalesce), 2..) => {
+                arguments[..arguments.len() - 1].iter().try_for_each(|argument| can_fall_back(argument, true))?;
+                return self.chain(name.span, Functor::Coalesce, arguments);
+            }
+            (Callee::Chain(functor), 1..) => return self.chain(name.span, functor, arguments),
+            (Callee::Range, _) => "2 or 3 arguments".to_owned(),
+            (Callee::Fixed(_, arity), _) => crate::problem::counted(arity, "argument"),
+            (Callee::Generator(_) | Callee::Chain(_), _) => "2 arguments".to_owned(),
         };
+        let message = format!("`{}` takes {wanted}", name.text);
         Err(Problem::new(self.since(name.span), message))
     }
 
@@ -223,28 +240,71 @@ impl<'t> Parser<'t> {
 pub(super) fn is_operator_or_functor(text: &str) -> bool {
     matches!(text, "as" | "bnot" | "lnot" | "sum")
         || binary_operator(text).is_some()
-        || functor(Name { text, span: Span::default() }).is_ok()
+        || callee(Name { text, span: Span::default() }).is_ok()
 }
 
-/// The functor of this name, none for `range`, and how many arguments it takes if that is fixed.
-fn functor(Name { text, span }: Name<'_>) -> Parsed<(Option<Functor>, Option<usize>)> {
+/// What a name before parentheses stands for, in an expression.
+#[derive(Clone, Copy)]
+enum Callee {
+    /// With so many arguments.
+    Fixed(Functor, usize),
+    /// With any number, which it takes two at a time.
+    Chain(Functor),
+    Range,
+    Generator(Members),
+}
+
+fn callee(Name { text, span }: Name<'_>) -> Parsed<Callee> {
+    let builtin = |builtin: Builtin| Ok(Callee::Fixed(Functor::Builtin(builtin), builtin.parameters().len()));
     match text {
-        "cat" => Ok((Some(Functor::Cat), None)),
-        "min" => Ok((Some(Functor::Min), None)),
-        "max" => Ok((Some(Functor::Max), None)),
-        "strlen" => Ok((Some(Functor::Strlen), Some(1))),
-        "substr" => Ok((Some(Functor::Substr), Some(3))),
-        "to_number" => Ok((Some(Functor::ToNumber), Some(1))),
-        "to_string" => Ok((Some(Functor::ToString), Some(1))),
-        "range" => Ok((None, None)),
+        "cat" => Ok(Callee::Chain(Functor::Cat)),
+        "min" => Ok(Callee::Chain(Functor::Min)),
+        "max" => Ok(Callee::Chain(Functor::Max)),
+        "coalesce" => Ok(Callee::Chain(Functor::Coalesce)),
+        "strlen" => Ok(Callee::Fixed(Functor::Strlen, 1)),
+        "substr" => Ok(Callee::Fixed(Functor::Substr, 3)),
+        "to_number" => Ok(Callee::Fixed(Functor::ToNumber, 1)),
+        "to_string" => Ok(Callee::Fixed(Functor::ToString, 1)),
+        "range" => Ok(Callee::Range),
+        "json_each" => Ok(Callee::Generator(Members::Elements)),
+        "json_keys" => Ok(Callee::Generator(Members::Keys)),
+        "split" => Ok(Callee::Generator(Members::Pieces)),
+        "json_text" => builtin(Builtin::JsonText),
+        "json_number" => builtin(Builtin::JsonNumber),
+        "json_value" => builtin(Builtin::JsonValue),
+        "to_time" => builtin(Builtin::ToTime),
+        "from_time" => builtin(Builtin::FromTime),
+        "to_decimal" => builtin(Builtin::ToDecimal),
+        "semver_key" => builtin(Builtin::SemverKey),
+        "lower" => builtin(Builtin::Lower),
+        "upper" => builtin(Builtin::Upper),
+        "trim" => builtin(Builtin::Trim),
+        "cidr_length" => builtin(Builtin::CidrLength),
+        "ip_family" => builtin(Builtin::IpFamily),
+        "ip_first" => builtin(Builtin::IpFirst),
+        "ip_last" => builtin(Builtin::IpLast),
+        "ip_next" => builtin(Builtin::IpNext),
+        "ip_text" => builtin(Builtin::IpText),
         "ord" | "autoinc" | "recursive_iteration_cnt" => Err(not_repeatable(span, &format!("`{text}`"))),
         "to_float" => Err(Problem::unsupported(span, "floats", ONLY_INTEGERS)),
         "to_unsigned" => Err(Problem::unsupported(span, "unsigned numbers", ONLY_INTEGERS)),
         "mean" => Err(no_mean(span)),
-        _ => Err(Problem::new(span, format!("there is no functor `{text}`")).help(
-            "the functors are cat, strlen, substr, to_number, to_string, min, max and range; an atom has no value",
-        )),
+        _ => Err(Problem::new(span, format!("there is no functor `{text}`"))
+            .help("docs/language.md and docs/values.md list the functors; an atom or a test has no value")),
     }
+}
+
+/// Refuses an argument of `coalesce` that looks as if the next stood in for it, though it gives no row in place of no value.
+fn can_fall_back(Expression { form, span, .. }: &Expression<'_>, is_whole: bool) -> Parsed<()> {
+    let what = match form {
+        Form::Aggregate(aggregate) if aggregate.summary.selects() => "a `min` or `max` over nothing",
+        Form::Range(_) | Form::Generate(..) if is_whole => "a generator that finds nothing",
+        Form::Apply(_, parts) => return parts.iter().try_for_each(|part| can_fall_back(part, false)),
+        Form::Cast(inner, _) => return can_fall_back(inner, is_whole),
+        _ => return Ok(()),
+    };
+    Err(Problem::new(*span, format!("{what} gives no row, so `coalesce` cannot stand in for it"))
+        .help("derive it in a relation of its own, and add a rule for where that has no row"))
 }
 
 fn not_repeatable(span: Span, what: &str) -> Problem {

@@ -14,7 +14,7 @@ mod tokens;
 
 use std::collections::BTreeSet;
 
-use cutwater_plan::{Constant, Functor, Test};
+use cutwater_plan::{Constant, Functor, Test, value::Members};
 use cutwater_rows::Type;
 
 pub(crate) use self::tokens::return_in_comment;
@@ -173,6 +173,8 @@ pub(crate) enum Form<'t> {
     Apply(Functor, Vec<Expression<'t>>),
     Cast(Box<Expression<'t>>, Name<'t>),
     Range(Vec<Expression<'t>>),
+    /// `json_each`, `json_keys` or `split`, with its two arguments.
+    Generate(Members, Vec<Expression<'t>>),
     Aggregate(Box<Aggregate<'t>>),
 }
 

@@ -83,6 +83,14 @@ pub struct Operand {
     pub kind: Type,
 }
 
+/// Within a `coalesce`, a step drops no binding. It has two numbers that are 1 or 0: whether it is to be run for the binding, and
+/// then whether it has a value.
+#[derive(Clone, Copy)]
+pub struct Guard {
+    pub before: Register,
+    pub after: Register,
+}
+
 /// The registers of a range's first number, limit and step.
 #[derive(Clone, Copy)]
 pub struct Bounds {
@@ -125,8 +133,10 @@ pub enum Op {
     Test { test: Test, a: Operand, b: Register },
     /// A functor of one or two numbers.
     Arithmetic { functor: Functor, a: Register, b: Register, result: Register },
-    /// Any other functor.
-    Apply { functor: Functor, arguments: [Option<Operand>; 3], result: Register },
+    /// Any other functor, and any within a `coalesce`.
+    Apply { functor: Functor, arguments: [Option<Operand>; 3], result: Register, guard: Option<Guard> },
+    /// Takes the first value where the number in `condition` is not 0, and elsewhere the second.
+    Select { condition: Register, first: Operand, second: Register, result: Register },
     /// Holds for each number of the range.
     Enumerate { bounds: Bounds, result: Register },
     /// Continues at the `Scan` at this place, if that reads far fewer rows than the range has numbers.
@@ -158,7 +168,12 @@ impl Op {
         is_lookup
             || matches!(
                 self,
-                Op::Compare { .. } | Op::Test { .. } | Op::Arithmetic { .. } | Op::Apply { .. } | Op::InRange { .. }
+                Op::Compare { .. }
+                    | Op::Test { .. }
+                    | Op::Arithmetic { .. }
+                    | Op::Apply { .. }
+                    | Op::Select { .. }
+                    | Op::InRange { .. }
             )
     }
 

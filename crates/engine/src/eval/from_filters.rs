@@ -34,7 +34,8 @@ fn last_filtered(code: &Code, rule: &Rule) -> Option<usize> {
         let mut first = code.ops[trigger.ops.range()].iter().take_while(|op| op.is_filter());
         matches!((trigger.source, trigger.seed), (Source::View(_), Seed::Present))
             && before.any(|op| matches!(op, Op::Scan { .. } | Op::IntervalScan { .. }))
-            && first.any(|op| !matches!(op, Op::Arithmetic { .. } | Op::Apply { .. } | Op::Fold { .. }))
+            && first
+                .any(|op| !matches!(op, Op::Arithmetic { .. } | Op::Apply { .. } | Op::Select { .. } | Op::Fold { .. }))
     })
 }
 

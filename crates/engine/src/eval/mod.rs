@@ -372,8 +372,9 @@ impl<'a> Rules<'_, 'a, '_> {
 /// Does a task, and charges its time and work to an account.
 #[inline]
 fn timed(join: &mut Join, account: Account, task: impl FnOnce(&mut Join) -> Metered) -> Metered {
-    let before = join.meter.work;
+    let (before, undefined) = (join.meter.work, join.context.undefined);
     let done = task(join);
+    join.context.stopwatch.add_malformed(account, join.context.undefined - undefined);
     join.context.stopwatch.lap(account, (before - join.meter.work) as u64);
     done
 }

@@ -29,6 +29,15 @@ struct Laps {
     tables: Vec<Cost>,
 }
 
+impl Laps {
+    fn of(&mut self, account: Account) -> &mut Cost {
+        match account {
+            Account::Rule(rule) => &mut self.rules[rule],
+            Account::Table(table) => &mut self.tables[table as usize],
+        }
+    }
+}
+
 impl Stopwatch {
     pub fn new(rules: usize, tables: usize) -> Stopwatch {
         let (rules, tables) = (vec![Cost::default(); rules], vec![Cost::default(); tables]);
@@ -59,11 +68,16 @@ impl Stopwatch {
         let Some(laps) = &mut self.0 else { return };
         let now = Instant::now();
         laps.latest = Some(account);
-        let cost = Cost { time: now - std::mem::replace(&mut laps.began, now), work };
-        *match account {
-            Account::Rule(rule) => &mut laps.rules[rule],
-            Account::Table(table) => &mut laps.tables[table as usize],
-        } += cost;
+        let cost = Cost { time: now - std::mem::replace(&mut laps.began, now), work, malformed: 0 };
+        *laps.of(account) += cost;
+    }
+
+    /// Counts expressions that had no value.
+    #[inline]
+    pub fn add_malformed(&mut self, account: Account, count: u64) {
+        if let Some(laps) = self.0.as_mut().filter(|_| count > 0) {
+            laps.of(account).malformed += count;
+        }
     }
 
     /// What the last lap was charged to.

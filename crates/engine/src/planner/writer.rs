@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cutwater_plan::{self as plan, Constant, Expression, Literal, Term, Test, Variable};
+use cutwater_plan::{self as plan, Constant, Expression, Functor, Literal, Term, Test, Variable};
 use cutwater_rows::{Type, Value};
 use cutwater_store::table::{
     IndexId, IntervalColumns, Table,
@@ -14,7 +14,9 @@ use crate::{
     budget::Metered,
     eval::{
         aggregate::Reading,
-        code::{AtomRole, Bounds, ChoosePlan, Op, Operand, Pattern, Register, Search, Seed, Source, Span, Trigger},
+        code::{
+            AtomRole, Bounds, ChoosePlan, Guard, Op, Operand, Pattern, Register, Search, Seed, Source, Span, Trigger,
+        },
     },
     planner::interval::{Endpoint, Interval},
 };
@@ -269,19 +271,54 @@ impl<'l, 'a, 'i> JoinWriter<'l, 'a, 'i> {
     }
 
     fn compute(&mut self, expression: &Expression) -> Operand {
+        self.compute_where(expression, &mut None)
+    }
+
+    /// Within a `coalesce`, `live` is the register that says for which bindings it is wanted, and then for which it has a value.
+    fn compute_where(&mut self, expression: &Expression, live: &mut Option<Register>) -> Operand {
         let (functor, arguments) = match expression {
             Expression::Constant(constant) => return self.constant(constant),
             Expression::Variable(variable) => return self.variable(*variable).expect("a known variable"),
+            Expression::Apply(Functor::Coalesce, arguments) => {
+                return self.coalesce(&arguments[0], &arguments[1], live);
+            }
             Expression::Apply(functor, arguments) => (*functor, arguments),
         };
-        let operands: Vec<_> = arguments.iter().map(|argument| self.compute(argument)).collect();
+        let operands: Vec<_> = arguments.iter().map(|argument| self.compute_where(argument, live)).collect();
+        let guard = live.map(|before| Guard { before, after: *live.insert(self.temporary()) });
         let (result, kind) = (self.temporary(), functor.result(operands[0].kind));
-        self.push(if kind == Type::Number && operands[0].kind == Type::Number && operands.len() <= 2 {
-            Op::Arithmetic { functor, a: operands[0].register, b: operands[operands.len() - 1].register, result }
-        } else {
-            Op::Apply { functor, arguments: std::array::from_fn(|at| operands.get(at).copied()), result }
-        });
+        self.push(
+            if guard.is_none() && kind == Type::Number && operands[0].kind == Type::Number && operands.len() <= 2 {
+                Op::Arithmetic { functor, a: operands[0].register, b: operands[operands.len() - 1].register, result }
+            } else {
+                Op::Apply { functor, arguments: std::array::from_fn(|at| operands.get(at).copied()), result, guard }
+            },
+        );
         Operand { register: result, kind }
+    }
+
+    fn coalesce(&mut self, first: &Expression, second: &Expression, live: &mut Option<Register>) -> Operand {
+        let one = self.constant(&Constant::Number(1));
+        let attempt = |writer: &mut Self, expression, wanted| {
+            let mut live = Some(wanted);
+            (writer.compute_where(expression, &mut live), live.expect("it stays within"))
+        };
+        let arithmetic = |writer: &mut Self, functor, a, b| {
+            let result = writer.temporary();
+            writer.push(Op::Arithmetic { functor, a, b, result });
+            result
+        };
+        let wanted = live.unwrap_or(one.register);
+        let (first, has_first) = attempt(self, first, wanted);
+        let rest = arithmetic(self, Functor::Subtract, wanted, has_first);
+        let (second, has_second) = attempt(self, second, rest);
+        let (has_any, result) = (arithmetic(self, Functor::Add, has_first, has_second), self.temporary());
+        self.push(Op::Select { condition: has_first, first, second: second.register, result });
+        match live {
+            Some(live) => *live = has_any,
+            None => self.push(Op::Compare { a: one, b: has_any, equal: true }),
+        }
+        Operand { register: result, ..first }
     }
 
     /// Gives a variable the value in a register, or tests that it has it.

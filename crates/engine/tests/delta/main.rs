@@ -25,6 +25,7 @@ mod sharing;
 mod subsumption;
 mod threads;
 mod thresholds;
+mod values;
 mod verdicts;
 mod without_tenants;
 #[path = "../workers/mod.rs"]

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use cutwater_datalog::reference::owned;
-use cutwater_plan::{Atom, Constant, Expression, Fold, Literal, Subsumption, Term, value::Patterns};
+use cutwater_plan::{Atom, Constant, Expression, Fold, Functor, Literal, Subsumption, Term, value::Patterns};
 
 use super::*;
 
@@ -113,6 +113,7 @@ fn value(expression: &Expression, binding: &Binding) -> Option<Constant> {
     match expression {
         Expression::Variable(variable) => binding[variable.0].clone(),
         Expression::Constant(constant) => Some(constant.clone()),
+        Expression::Apply(Functor::Coalesce, arguments) => arguments.iter().find_map(|it| value(it, binding)),
         Expression::Apply(functor, arguments) => {
             let arguments = Option::<Vec<_>>::from_iter(arguments.iter().map(|it| value(it, binding)))?;
             Some(match functor.apply(&Vec::from_iter(arguments.iter().map(Constant::value)), &mut Vec::new())? {

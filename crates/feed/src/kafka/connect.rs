@@ -88,6 +88,11 @@ impl<'a> Datum<'a> {
         self.json() == "null"
     }
 
+    /// Whether its schema says so.
+    pub(super) fn is_decimal(self) -> bool {
+        self.schema.is_some_and(|schema| matches!(schema.name.as_deref(), Some(DECIMAL | VARIABLE_DECIMAL)))
+    }
+
     /// `None` unless it is an object.
     pub(super) fn fields(self) -> Option<Fields<'a>> {
         Some(Fields { values: serde_json::from_str(self.json()).ok()?, schema: self.schema })

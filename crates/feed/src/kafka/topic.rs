@@ -81,6 +81,7 @@ impl Topic {
     }
 
     fn new(relation: Relation, nulls: &[(String, String)]) -> Result<Topic> {
+        relation.check_key_is_plain()?;
         Ok(Topic { nulls: relation.nulls(nulls)?, relation, keys: Keys::AsTheFirst })
     }
 
@@ -231,6 +232,14 @@ impl Topic {
         };
         let value = match (field.json(), column.kind) {
             (truth @ ("true" | "false"), ColumnType::Number) => i64::from(truth == "true").into(),
+            (_, ColumnType::Json) => {
+                let text = field.text().with_context(|| format!("column `{}`", column.name))?;
+                debezium::check_available(text.as_bytes()).with_context(|| format!("column `{}`", column.name))?;
+                // Debezium gives a document as a string, and so does Connect a decimal.
+                let is_document = text.trim_start().starts_with(['{', '['])
+                    && serde_json::from_str::<serde::de::IgnoredAny>(&text).is_ok();
+                column.parse(if is_document || field.is_decimal() { &text } else { field.json() }.as_bytes())?
+            }
             _ => parse(column, field.text().with_context(|| format!("column `{}`", column.name))?.as_bytes())?,
         };
         self.unless_taken(index, value)

@@ -58,6 +58,8 @@ pub(super) struct Attribute {
     pub(super) type_modifier: i32,
     /// That of the type which is left once all domains are taken off.
     pub(super) base_type_id: u32,
+    /// The same for its elements, if it is an array that has commas between them.
+    pub(super) element_type_id: Option<u32>,
     /// Whether it is in the index that is the table's replica identity, or else in its primary key.
     pub(super) is_key: bool,
 }
@@ -89,12 +91,18 @@ pub(super) fn definition(sql: &mut Connection, table: &str) -> Result<Definition
 
 /// Those that can be fed, and the names of the generated ones.
 fn columns(sql: &mut Connection, oid: &str, table: &str) -> Result<(Vec<Attribute>, Vec<String>)> {
-    let columns: Vec<[String; 7]> = sql.query(&format!(
-        "SELECT attname, attnum, atttypid, atttypmod,
-             (WITH RECURSIVE base (id, depth) AS (
-                  SELECT atttypid, 0
+    let [base, element] = ["atttypid", "a.typelem"].map(|id| {
+        format!(
+            "(WITH RECURSIVE base (id, depth) AS (
+                  SELECT {id}, 0
                   UNION ALL SELECT typbasetype, depth + 1 FROM base JOIN pg_type t ON t.oid = id AND typtype = 'd'
-              ) SELECT id FROM base ORDER BY depth DESC LIMIT 1),
+              ) SELECT id FROM base ORDER BY depth DESC LIMIT 1)"
+        )
+    });
+    let columns: Vec<[String; 8]> = sql.query(&format!(
+        "SELECT attname, attnum, atttypid, atttypmod, {base},
+             (SELECT {element} FROM pg_type a
+              WHERE a.oid = {base} AND a.typoutput = 'array_out'::regproc AND a.typdelim = ','),
              {IS_KEY}, attgenerated
          FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
          WHERE attrelid = {oid} AND attnum > 0 AND NOT attisdropped ORDER BY attnum"
@@ -106,9 +114,10 @@ fn columns(sql: &mut Connection, oid: &str, table: &str) -> Result<(Vec<Attribut
              give the table a replica identity index without it"
         );
     }
-    let attribute = |[name, number, type_id, modifier, base, is_key, _]: [String; 7]| {
+    let attribute = |[name, number, type_id, modifier, base, element, is_key, _]: [String; 8]| {
         let (number, type_id, type_modifier) = (number.parse()?, type_id.parse()?, modifier.parse()?);
-        Ok(Attribute { name, number, type_id, type_modifier, base_type_id: base.parse()?, is_key: is_key == "t" })
+        let (base_type_id, element_type_id) = (base.parse()?, element.parse().ok());
+        Ok(Attribute { name, number, type_id, type_modifier, base_type_id, element_type_id, is_key: is_key == "t" })
     };
     let generated = generated.into_iter().map(|[name, ..]| name).collect();
     Ok((columns.into_iter().map(attribute).collect::<Result<_>>()?, generated))

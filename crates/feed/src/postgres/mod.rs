@@ -13,6 +13,7 @@ mod checkpoint;
 mod connection;
 mod encoding;
 mod fingerprint;
+mod json;
 mod large_values;
 mod progress;
 mod publication;

@@ -15,11 +15,12 @@ use super::{
     catalog::{Attribute, Definition},
     connection::Connection,
     encoding::{Encoding, SECOND_CODE},
+    json,
 };
 use crate::{Column, ColumnType, Relation, Sink};
 
 /// The OIDs of the types `boolean` and `character(n)`.
-const BOOLEAN: u32 = 16;
+pub(super) const BOOLEAN: u32 = 16;
 const PADDED: u32 = 1042;
 
 /// A table, and the relation that it feeds.
@@ -66,6 +67,15 @@ impl Table {
             })
         };
         let places = relation.columns.iter().map(place).collect::<Result<Vec<_>>>()?;
+        relation.check_key_is_plain()?;
+        for column in relation.json_columns() {
+            let (path, attribute) = (relation.path_of(&relation.columns[column]), &columns[places[column]]);
+            ensure!(
+                json::fits(attribute),
+                "in table {name}, `{}` is no json, jsonb or array, so declare `{path}` a symbol",
+                attribute.name
+            );
+        }
 
         let key = Vec::from_iter(columns.iter().filter(|attribute| attribute.is_key).map(|it| &it.name));
         ensure!(
@@ -198,7 +208,7 @@ impl Table {
 
     fn convert(&self, index: usize, cell: Cell<'_>) -> Result<Value> {
         let column = &self.relation.columns[index];
-        let type_id = self.definition.columns[self.places[index]].base_type_id;
+        let Attribute { base_type_id: type_id, element_type_id, .. } = self.definition.columns[self.places[index]];
         let is_boolean = type_id == BOOLEAN;
         match (cell, column.kind) {
             (Some([SECOND_CODE, ..]), _) if self.may_have_second_codes => Err(anyhow!(
@@ -211,6 +221,10 @@ impl Table {
             // Postgres itself ignores the padding, so it tells no two keys apart.
             (Some(text), ColumnType::Number) if type_id == PADDED => {
                 column.parse_upstream(&text[..text.iter().rposition(|&byte| byte != b' ').map_or(0, |last| last + 1)])
+            }
+            (Some(text), ColumnType::Json) if let Some(element) = element_type_id => {
+                let array = str::from_utf8(text).map_err(Into::into).and_then(|text| json::of_array(text, element));
+                column.parse(array.with_context(|| format!("column `{}`", column.name))?.as_bytes())
             }
             (Some(text), _) => column.parse_upstream(text),
             (None, _) => self.nulls[index].clone().with_context(|| {

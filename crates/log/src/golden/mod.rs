@@ -164,7 +164,7 @@ fn table() -> RelationTable {
     let columns = [("vm", Type::Symbol), ("n", Type::Number), ("zone", Type::Symbol), ("rack", Type::Number)];
     let columns = columns.map(|(name, kind)| Column { name: name.into(), kind }).into();
     let defaults = vec![Constant::Symbol("none".into()), Constant::Number(-1)];
-    let keyed = Declaration { name: "keyed".into(), columns, key: Some(vec![1]), defaults };
+    let keyed = Declaration { name: "keyed".into(), columns, key: Some(vec![1]), defaults, ..Declaration::default() };
     RelationTable { source: "eu1".into(), relations: vec![None, None, None, Some(keyed)] }
 }
 

@@ -85,7 +85,7 @@ mod tests {
         let with = |defaults: &[i64]| {
             let columns = vec![Column { name: "n".into(), kind: Type::Number }; 1 + defaults.len()];
             let defaults = defaults.iter().copied().map(Constant::Number).collect();
-            let relations = vec![Some(Declaration { name: "a".into(), columns, key: None, defaults })];
+            let relations = vec![Some(Declaration { name: "a".into(), columns, defaults, ..Declaration::default() })];
             RelationTable { source: "s".into(), relations }
         };
         let extended = [&[][..], &[1, 2], &[2]].map(|next| extend(&with(&[1]), &BTreeSet::new(), with(next)).ok());

@@ -1,6 +1,6 @@
 //! Why a functor has no value. An overflow is an error, and any other fault only derives nothing.
 
-use cutwater_rows::Value;
+use cutwater_rows::{Type, Value};
 
 use crate::plan::{Functor, Partial};
 
@@ -11,6 +11,8 @@ pub enum Fault {
     Overflow = 1,
     /// It means nothing, as a division by zero does.
     Undefined = 2,
+    /// Nothing is wrong, but there is none, as with a member that a document lacks. This alone is not counted.
+    Missing = 4,
 }
 
 impl Functor {
@@ -28,6 +30,7 @@ impl Functor {
             Functor::Substr => Partial::Substr,
             Functor::ToNumber => Partial::ToNumber,
             Functor::Saturating(operation, end) => Partial::Saturating(operation, end),
+            Functor::Builtin(builtin) if !builtin.parses() => Partial::Builtin(builtin),
             _ => return None,
         })
     }
@@ -35,6 +38,9 @@ impl Functor {
     /// Why it has no value for these arguments, given that it has none.
     pub fn fault(self, arguments: &[Value<'_>]) -> Fault {
         let overflows = match (self, arguments) {
+            (Functor::Builtin(builtin), _) => {
+                return builtin.apply(arguments, &mut Vec::new()).err().unwrap_or(Fault::Undefined);
+            }
             (Functor::Cat | Functor::Substr, _) => false,
             (Functor::Divide | Functor::Remainder, [_, Value::Number(0)]) | (Functor::Power, [Value::Number(0), _]) => {
                 false
@@ -60,6 +66,7 @@ impl Partial {
             Partial::Cat => Functor::Cat,
             Partial::Substr => Functor::Substr,
             Partial::ToNumber => Functor::ToNumber,
+            Partial::Builtin(builtin) => Functor::Builtin(builtin),
             Partial::Saturating(operation, end) => Functor::Saturating(operation, end),
         }
     }
@@ -67,7 +74,11 @@ impl Partial {
     /// The value of [`Functor::Total`].
     #[inline(never)]
     pub(super) fn total<'a>(self, arguments: &[Value<'a>], scratch: &'a mut Vec<u8>) -> Value<'a> {
-        let arbitrary = if self == Partial::ToNumber { Value::Number(0) } else { arguments[0] };
+        let arbitrary = match self {
+            Partial::Builtin(builtin) if builtin.result() == Type::Symbol => Value::Symbol(b""),
+            Partial::Builtin(_) | Partial::ToNumber => Value::Number(0),
+            _ => arguments[0],
+        };
         self.functor().apply(arguments, scratch).unwrap_or(arbitrary)
     }
 

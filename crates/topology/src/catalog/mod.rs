@@ -352,7 +352,12 @@ impl Catalog {
 
     /// The name of any relation that such a source has had.
     pub fn relation_name(&self, source: SourceId, relation: usize) -> Option<&str> {
-        self.past.sources.relation_name(source, relation)
+        Some(&self.declaration(source, relation)?.name)
+    }
+
+    /// All that is known of it.
+    pub fn declaration(&self, source: SourceId, relation: usize) -> Option<&crate::Declaration> {
+        self.past.sources.declaration(source, relation)
     }
 
     /// The text of the revision before the present one, if there was any.

@@ -105,8 +105,8 @@ impl SourceTable {
         Some(&self.0.get(source.0)?.name)
     }
 
-    pub(super) fn relation_name(&self, source: SourceId, relation: usize) -> Option<&str> {
-        Some(&self.0.get(source.0)?.relations.get(relation)?.as_ref()?.name)
+    pub(super) fn declaration(&self, source: SourceId, relation: usize) -> Option<&Declaration> {
+        self.0.get(source.0)?.relations.get(relation)?.as_ref()
     }
 
     /// Adds the sources and relations that are new in a network. A source that was `lost` begins with the relations that it had.
@@ -168,7 +168,10 @@ impl SourceTable {
                 let declared = checked.and_then(|source| Some((source, source.relation_named(&known.name)?)));
                 let (relation, values) = match declared {
                     Some((source, own)) => (source.relations[own].clone(), source.defaults_of(own).to_vec()),
-                    None => (Relation::internal(known.name, known.columns), known.defaults),
+                    None => {
+                        let relation = Relation::internal(known.name, known.columns);
+                        (Relation { json_columns: known.json_columns, ..relation }, known.defaults)
+                    }
                 };
                 all.push(relation);
                 keys.extend(known.key.map(|key| (index, key)));

@@ -1,5 +1,6 @@
 //! Expands a rule to disjunctive normal form, a draft clause for each alternative, and resolves its names.
 
+mod generators;
 mod negated_range;
 mod time;
 
@@ -17,6 +18,7 @@ use crate::{
 
 /// Settling an aggregate's scope takes about as long as checking this many terms.
 const AGGREGATE_TERMS: usize = 8;
+const STARTS_WITH: &str = "starts_with";
 
 /// Conditions, each with whether it is negated.
 type Conjunction<'s, 't> = Vec<(&'s Condition<'t>, bool)>;
@@ -92,6 +94,7 @@ pub(super) fn draft<'t>(
         names: Vec::new(),
         body: Vec::with_capacity(conditions.len()),
         outside_negation: None,
+        named_arguments: BTreeSet::new(),
         literals: 0,
         terms: 0,
         failed: false,
@@ -116,6 +119,8 @@ struct Expander<'a, 't, 'v> {
     body: Vec<Literal>,
     /// While `body` is that of a negated range, the one around it.
     outside_negation: Option<Vec<Literal>>,
+    /// The variables that stand for arguments of generators.
+    named_arguments: BTreeSet<Variable>,
     literals: usize,
     terms: usize,
     failed: bool,
@@ -137,6 +142,10 @@ impl<'t> Expander<'_, 't, '_> {
         match syntax::test_named(atom.relation.text) {
             Some(Test::CidrContains) if !self.declarations.has(atom.relation.text) => Ok(Some(Test::CidrContains)),
             Some(Test::CidrContains) if self.declarations.role.is_query() => Err(ambiguity::problem(atom.relation)),
+            // Texts from before this test may have a relation of its name.
+            None if atom.relation.text == STARTS_WITH && !self.declarations.has(STARTS_WITH) => {
+                Ok(Some(Test::StartsWith))
+            }
             _ => Ok(None),
         }
     }
@@ -241,6 +250,7 @@ impl<'t> Expander<'_, 't, '_> {
                 self.push(Literal::Range(result, arguments));
                 Form::Variable(result)
             }
+            syntax::Form::Generate(members, arguments) => self.generator(*members, arguments, span)?,
             syntax::Form::Aggregate(aggregate) => Form::Variable(self.aggregate(aggregate, span)?),
         };
         Ok(Expression::new(form, span))
@@ -271,7 +281,8 @@ impl<'t> Expander<'_, 't, '_> {
         let body = std::mem::replace(&mut self.body, outside);
         let result = self.fresh("", span);
         let summary = written.summary;
-        let existential = if summary.selects() { BTreeSet::new() } else { existential(&body[of_target..]) };
+        let own = if summary.selects() { &[] } else { &body[of_target..] };
+        let existential = existential(own, &self.named_arguments);
         self.declarations.counts_range |= !existential.is_empty();
         let aggregate = Aggregate {
             result,
@@ -289,18 +300,20 @@ impl<'t> Expander<'_, 't, '_> {
 }
 
 /// The numbers of the ranges among some literals, but for those that an equation fixes, as `x = range(1, 5)` does for each `x`.
-fn existential(literals: &[Literal]) -> BTreeSet<Variable> {
+/// The arguments of generators may be computed from those numbers, and so tell no ways apart either.
+fn existential(literals: &[Literal], named_arguments: &BTreeSet<Variable>) -> BTreeSet<Variable> {
     let number = |literal: &Literal| if let Literal::Range(number, _) = literal { Some(*number) } else { None };
     let numbers = BTreeSet::from_iter(literals.iter().filter_map(number));
-    let mut fixed = BTreeSet::new();
+    let (mut fixed, mut named) = (BTreeSet::new(), BTreeSet::new());
     for literal in literals {
-        if let Literal::Test(Test::Equal, sides) = literal
-            && sides.iter().any(|side| side.all_variables(|it| !numbers.contains(&it)))
-        {
+        let Literal::Test(Test::Equal, sides) = literal else { continue };
+        if let Some(name) = sides[0].variable().filter(|it| named_arguments.contains(it)) {
+            named.insert(name);
+        } else if sides.iter().any(|side| side.all_variables(|it| !numbers.contains(&it))) {
             fixed.extend(sides.iter().filter_map(Expression::variable));
         }
     }
-    &numbers - &fixed
+    &(&numbers - &fixed) | &named
 }
 
 /// The test that passes where this one fails. Where a side has no value, neither passes.
@@ -316,5 +329,7 @@ fn opposite(test: Test, [a, b]: [Expression; 2]) -> Literal {
         Test::NotMatches => Literal::Test(Test::Matches, [a, b]),
         Test::CidrContains => Literal::Test(Test::NotCidrContains, [a, b]),
         Test::NotCidrContains => Literal::Test(Test::CidrContains, [a, b]),
+        Test::StartsWith => Literal::Test(Test::NotStartsWith, [a, b]),
+        Test::NotStartsWith => Literal::Test(Test::StartsWith, [a, b]),
     }
 }

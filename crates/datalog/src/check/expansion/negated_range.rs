@@ -1,4 +1,4 @@
-//! A negated condition that has a `range` in it.
+//! A negated condition that has a `range` or another generator in it.
 //!
 //! A condition with a range holds if it does for some number of the range. So its negation holds if it does for none, and the
 //! range cannot be enumerated outside it. `a != b` is the negation of `a = b`.
@@ -76,7 +76,7 @@ impl<'t> Expander<'_, 't, '_> {
 /// A range within an aggregate is that aggregate's.
 fn has_range(expression: &syntax::Expression<'_>) -> bool {
     match &expression.form {
-        syntax::Form::Range(_) => true,
+        syntax::Form::Range(_) | syntax::Form::Generate(..) => true,
         syntax::Form::Apply(_, arguments) => arguments.iter().any(has_range),
         syntax::Form::Cast(inner, _) => has_range(inner),
         syntax::Form::Variable(_)

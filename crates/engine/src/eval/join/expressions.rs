@@ -3,9 +3,16 @@
 //! An expression without a value ends that rule instance. It is counted as undefined when a derivation would be gained,
 //! and not again when it would be lost.
 
-use cutwater_plan::{Functor, Test, value::Steps};
+use cutwater_plan::{
+    Functor, Test,
+    value::{Fault, Steps},
+};
 use cutwater_rows::{Type, Value};
-use cutwater_store::{buffer::Buffer, symbols::Symbols, table::words::word_at};
+use cutwater_store::{
+    buffer::Buffer,
+    symbols::Symbols,
+    table::words::{width, word_at},
+};
 
 use super::{ChoicePoint, Context, Join, Remaining, Scratch, frame::Frame};
 use crate::{
@@ -97,20 +104,33 @@ impl Join<'_, '_> {
     /// Applies the functor of the step at this place, for the bindings from `first` on. If it makes long symbols it stops early, as
     /// those are freed only once the rest of the join has run.
     pub(super) fn apply(&mut self, at: usize, first: usize) -> Metered<bool> {
-        let Op::Apply { functor, arguments, result } = self.code.ops[at] else { unreachable!("a functor") };
+        let Op::Apply { functor, arguments, result, guard } = self.code.ops[at] else { unreachable!("a functor") };
         let enough = self.context.symbols.bytes() + TEMPORARY_BYTES * self.batch_rows();
         let shared = self.lent_symbols();
         let (Scratch { frame, text, made, choice_points, .. }, own) = (&mut *self.scratch, &mut self.context.symbols);
         // What was loaded for the first bindings has stayed.
         arguments.iter().flatten().filter(|_| first == 0).for_each(|&it| load(frame, it, shared.unwrap_or(own)));
+        guard.iter().filter(|_| first == 0).for_each(|guard| frame.load_number(guard.before));
         let (mut results, mut defined, mut next, made_before) = (Buffer::new(), Buffer::new(), first, made.len());
+        let mut undefined = 0;
         while next < frame.bindings() && own.bytes() < enough {
+            if guard.is_some_and(|guard| frame.numbers(guard.before).get(next) == 0) {
+                results.push(0);
+                defined.push(false);
+                next += 1;
+                continue;
+            }
             let values =
                 arguments.map(|it| it.map_or(Value::Number(0), |it| value(frame, it, next, shared.unwrap_or(own))));
-            self.meter.spend(INTERN_WORK + cost::of_texts(&values))?;
-            let value = match functor.apply(&values[..arguments.iter().flatten().count()], text) {
+            let values = &values[..arguments.iter().flatten().count()];
+            let value = functor.apply(values, text);
+            self.meter.spend(INTERN_WORK + cost::of_functor(functor, values, value))?;
+            let value = match value {
                 None if functor == Functor::Cat && self.reader.is_some() => return Err(Limit::Symbol),
-                None => None,
+                None => {
+                    undefined += usize::from(functor.fault(values) != Fault::Missing);
+                    None
+                }
                 Some(Value::Number(number)) => Some(number),
                 Some(Value::Symbol(text)) => {
                     // The text may be a part of a symbol, which interning could move.
@@ -131,7 +151,25 @@ impl Join<'_, '_> {
         if results.len() < self.scratch.frame.bindings() {
             self.scratch.frame.descend((first as u32..next as u32).collect(), results.len());
         }
-        Ok(self.assign(result, &results, &defined))
+        self.note_undefined(undefined, results.len());
+        self.scratch.frame.bind_numbers(result, &results);
+        let Some(guard) = guard else { return Ok(self.retain(&defined)) };
+        self.scratch.frame.bind_numbers(guard.after, &Buffer::from_iter(defined.iter().map(|&it| i64::from(it))));
+        Ok(true)
+    }
+
+    pub(super) fn select(&mut self, condition: Register, first: Operand, second: Register, result: Register) -> bool {
+        let frame = &mut self.scratch.frame;
+        for word in 0..width(first.kind) as u32 {
+            let bindings = frame.bindings();
+            let [condition, first, second] = frame.read(&[condition, first.register + word, second + word])[..] else {
+                unreachable!("three columns")
+            };
+            let chosen = |at| word_at(if word_at(condition, at) == 0 { second } else { first }, at);
+            let chosen = Buffer::from_iter((0..bindings).map(chosen));
+            frame.bind(result + word, chosen);
+        }
+        true
     }
 
     /// The numbers of each binding's range.
@@ -170,7 +208,7 @@ impl Join<'_, '_> {
         self.retain(&holds)
     }
 
-    /// Stores a number or a symbol's word for each binding, or one for all. Drops and counts the bindings that have no value.
+    /// Stores a number for each binding, or one for all. Drops and counts the bindings that have no value.
     fn assign(&mut self, result: Register, values: &[i64], defined: &[bool]) -> bool {
         self.note_undefined(defined.iter().filter(|&&defined| !defined).count(), defined.len());
         self.scratch.frame.bind_numbers(result, values);

@@ -312,6 +312,7 @@ impl<'a> Join<'a, '_> {
             Op::Test { test, a, b } => self.test(test, a, b)?,
             Op::Arithmetic { functor, a, b, result } => self.arithmetic(functor, [a, b], result),
             Op::Apply { .. } => self.apply(at, 0)?,
+            Op::Select { condition, first, second, result } => self.select(condition, first, second, result),
             Op::Enumerate { bounds, .. } => {
                 let steps = self.steps(bounds);
                 self.enumerate(at, steps, 0)

@@ -1,12 +1,12 @@
 //! Decoding the JSON of a write: a batch, or a transaction by itself, which becomes a batch of one.
 //!
 //! A body is read against its source's schema, straight into the encoding of its log's entry: there is no tree in between,
-//! and no nesting that the schema does not ask for. This is the only place where rows are checked, so the check is complete.
+//! and no nesting that the schema does not ask for, as it does with a `json` column. This is the only place where rows are checked, so the check is complete.
 
 use std::{collections::HashSet, fmt, num::NonZeroU64};
 
 use cutwater_api::{ErrorCode, Pipelined};
-use cutwater_plan::{Column, Relation};
+use cutwater_plan::{Column, Relation, json};
 use cutwater_protocol::{
     Position,
     log::{
@@ -20,6 +20,7 @@ use serde::{
     Deserialize, Deserializer,
     de::{DeserializeSeed, Error, IgnoredAny, MapAccess, SeqAccess, Unexpected, Visitor},
 };
+use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 
 use crate::Refusal;
@@ -485,14 +486,15 @@ impl<'de> Visitor<'de> for Columns<'_> {
     type Value = ();
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let columns: Vec<_> = self.0.columns.iter().map(|Column { name, kind }| format!("{name}: {kind}")).collect();
+        let describe = |(index, column): (usize, &Column)| format!("{}: {}", column.name, self.0.type_name(index));
+        let columns: Vec<_> = self.0.columns.iter().enumerate().map(describe).collect();
         write!(f, "a row of {}({})", self.0.name, columns.join(", "))
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut values: A) -> Result<(), A::Error> {
-        for (index, column) in self.0.columns.iter().enumerate() {
+        for index in 0..self.0.columns.len() {
             let may_be_null = self.2.is_some_and(|key| !key.contains(&index));
-            if values.next_element_seed(Seed(Cell(self.0, column, self.1, may_be_null)))?.is_none() {
+            if values.next_element_seed(Cell(self.0, index, self.1, may_be_null))?.is_none() {
                 return if index < self.3 { Err(Error::invalid_length(index, &self)) } else { Ok(()) };
             }
         }
@@ -503,12 +505,33 @@ impl<'de> Visitor<'de> for Columns<'_> {
     }
 }
 
-/// Encodes one value, which may be null or not.
-struct Cell<'a>(&'a Relation, &'a Column, &'a mut Vec<u8>, bool);
+/// Encodes the value of one column, which may be a null that matches anything, or not.
+struct Cell<'a>(&'a Relation, usize, &'a mut Vec<u8>, bool);
+
+impl<'de> DeserializeSeed<'de> for Cell<'_> {
+    type Value = ();
+
+    fn deserialize<D: Deserializer<'de>>(self, value: D) -> Result<(), D::Error> {
+        if !self.0.json_columns.contains(&self.1) {
+            return value.deserialize_any(self);
+        }
+        let text = <&RawValue>::deserialize(value)?.get();
+        if self.3 && text == "null" {
+            return self.visit_unit();
+        }
+        let refuse = |why| Error::custom(format_args!("in {}.{}, {why}", self.0.name, self.column().name));
+        Value::from(&*json::canonical(text.as_bytes()).map_err(refuse)?).encode(self.2);
+        Ok(())
+    }
+}
 
 impl Cell<'_> {
+    fn column(&self) -> &Column {
+        &self.0.columns[self.1]
+    }
+
     fn put<E: Error>(self, kind: Type, value: Value<'_>, found: Unexpected<'_>) -> Result<(), E> {
-        if self.1.kind != kind {
+        if self.column().kind != kind {
             return Err(E::invalid_type(found, &self));
         }
         value.encode(self.2);
@@ -520,8 +543,8 @@ impl Visitor<'_> for Cell<'_> {
     type Value = ();
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let wanted = if self.1.kind == Type::Symbol { "a string" } else { "a signed integer of 64 bits" };
-        write!(f, "{wanted} for {}.{}", self.0.name, self.1.name)
+        let wanted = if self.column().kind == Type::Symbol { "a string" } else { "a signed integer of 64 bits" };
+        write!(f, "{wanted} for {}.{}", self.0.name, self.column().name)
     }
 
     fn visit_str<E: Error>(self, text: &str) -> Result<(), E> {

@@ -27,6 +27,59 @@ pub(crate) struct RowEncoder {
     has_rows: bool,
     /// Within a long row, what must come before its next value.
     separator: Option<&'static [u8]>,
+    json: Option<Box<JsonColumns>>,
+}
+
+/// The columns of a source's relation whose texts are JSON, and are written as they are. Its rows come in no coded chunk.
+struct JsonColumns {
+    columns: Vec<usize>,
+    /// How many values of a long row have begun.
+    begun: usize,
+}
+
+impl JsonColumns {
+    /// Does as [`put_fragment`].
+    fn put(
+        &mut self,
+        out: &mut Vec<u8>,
+        part: Fragment<'_>,
+        has_rows: &mut bool,
+        separator: &mut Option<&'static [u8]>,
+    ) {
+        match part {
+            Fragment::Row(row) => {
+                out.extend(std::mem::replace(has_rows, true).then_some(b','));
+                return put_source_row(out, row, &self.columns);
+            }
+            Fragment::Begin => self.begun = 0,
+            Fragment::Number(_) | Fragment::Null | Fragment::Symbol => self.begun += 1,
+            Fragment::Text(_) | Fragment::End => {}
+        }
+        match part {
+            Fragment::Symbol if self.columns.contains(&(self.begun - 1)) => {
+                out.extend_from_slice(separator.replace(b",").unwrap_or_default())
+            }
+            Fragment::Text(text) if self.columns.contains(&(self.begun - 1)) => out.extend_from_slice(text),
+            _ => put_fragment(out, part, has_rows, separator),
+        }
+    }
+}
+
+/// Writes a row as its source takes it, given the columns that hold JSON.
+pub(crate) fn put_source_row(out: &mut Vec<u8>, row: Row<'_>, json_columns: &[usize]) {
+    out.push(b'[');
+    put_each(out, row.values().enumerate(), |out, (column, value)| {
+        put_cell(out, value, json_columns.contains(&column))
+    });
+    out.push(b']');
+}
+
+/// The same for one value.
+pub(super) fn put_cell(out: &mut Vec<u8>, value: Value<'_>, is_json: bool) {
+    match value {
+        Value::Symbol(text) if is_json && value != Value::NULL => out.extend_from_slice(text),
+        _ => put_value(out, value),
+    }
 }
 
 impl RowEncoder {
@@ -47,7 +100,10 @@ impl RowEncoder {
                 }
             }
             let is_long_enough = self.unpacker.unpack(|fragment| {
-                put_fragment(out, fragment, &mut self.has_rows, &mut self.separator);
+                match &mut self.json {
+                    None => put_fragment(out, fragment, &mut self.has_rows, &mut self.separator),
+                    Some(json) => json.put(out, fragment, &mut self.has_rows, &mut self.separator),
+                }
                 out.len() < limit_bytes
             });
             self.chunk = self.unpacker.take_chunk().map(|chunk| ChunkEncoder::new(chunk).into());
@@ -60,6 +116,11 @@ impl RowEncoder {
     /// The next row is the first of another list.
     pub(crate) fn begin_list(&mut self) {
         self.has_rows = false;
+    }
+
+    /// These columns of the rows that follow hold JSON.
+    pub(crate) fn set_json_columns(&mut self, columns: &[usize]) {
+        self.json = (!columns.is_empty()).then(|| JsonColumns { columns: columns.to_vec(), begun: 0 }.into());
     }
 
     /// Whether it has stopped within a row, and so perhaps within a string.

@@ -121,7 +121,9 @@ impl LogEncoder {
             (Some(Sign::Delete), Sign::Insert) => b"]},\"insert\":{",
             (Some(_), _) => b"],",
         });
-        put_key(out, self.catalog.relation_name(self.source, relation)?);
+        let declared = self.catalog.declaration(self.source, relation)?;
+        put_key(out, &declared.name);
+        self.rows.set_json_columns(&declared.json_columns);
         out.push(b'[');
         self.rows.begin_list();
         Some(())

@@ -90,7 +90,8 @@ async fn ask(app: &AppState, workers: &[NodeId]) -> Result<profile::Profile, Ref
 
 fn describe(nodes: Vec<String>, profile: profile::Profile, files: &[File]) -> Profile {
     let (bytes, mut places) = (profile.bytes(), places(files).unwrap_or_default());
-    let cost = |profile::Cost { time, work }| Cost { microseconds: time.as_micros() as u64, work };
+    let cost =
+        |profile::Cost { time, work, malformed }| Cost { microseconds: time.as_micros() as u64, work, malformed };
     let relation = |(name, it): (_, profile::RelationProfile)| RelationProfile {
         name,
         rows: it.rows,

@@ -223,12 +223,17 @@ pub(super) fn describe_relations(source: &cutwater_topology::Source) -> Vec<Rela
         let name = |&column: &usize| relation.columns[column].name.clone();
         let key = source.keys.get(&index).map(|columns| columns.iter().map(name).collect());
         let default = |(column, value): (usize, &Constant)| match value {
+            Constant::Symbol(text) if relation.json_columns.contains(&column) => {
+                (name(&column), serde_json::from_str(text).unwrap_or_else(|_| text[..].into()))
+            }
             Constant::Symbol(text) => (name(&column), text[..].into()),
             Constant::Number(number) => (name(&column), (*number).into()),
             Constant::Placeholder { .. } => unreachable!("a default is a value"),
         };
         let defaults = (source.required_columns(index)..).zip(source.defaults_of(index)).map(default).collect();
-        Relation { name: relation.name.clone(), columns: describe_columns(&relation.columns), key, defaults }
+        let mut columns = describe_columns(&relation.columns);
+        relation.json_columns.iter().for_each(|&column| columns[column].r#type = relation.type_name(column));
+        Relation { name: relation.name.clone(), columns, key, defaults }
     };
     source.schema().map(describe).collect()
 }

@@ -470,6 +470,11 @@ impl<'t> Solver<'t> {
         let (functor, arguments) = match expression {
             Expression::Variable(variable) => return Ok(Some(bound(*variable, bindings))),
             Expression::Constant(constant) => return self.word(constant.value()).map(Some),
+            Expression::Apply(Functor::Coalesce, arguments) => {
+                let (has_overflowed, first) = (self.has_overflowed, self.evaluate(&arguments[0], bindings)?);
+                self.has_overflowed = has_overflowed;
+                return first.map_or_else(|| self.evaluate(&arguments[1], bindings), |first| Ok(Some(first)));
+            }
             Expression::Apply(functor, arguments) => (*functor, arguments),
         };
         let mut words = Words::new();
@@ -478,7 +483,8 @@ impl<'t> Solver<'t> {
             words.push(word);
         }
         let (values, scratch) = (few(words.iter().map(|&word| self.texts.value(word))), &mut Vec::new());
-        let (work, result) = (cost::of_texts(&values), functor.apply(&values, scratch));
+        let result = functor.apply(&values, scratch);
+        let work = cost::of_functor(functor, &values, result);
         self.has_overflowed |= match result {
             None => functor.partial().is_some() && functor.fault(&values) == Fault::Overflow,
             Some(fault) => matches!(functor, Functor::FaultOf(_)) && fault == Value::Number(Fault::Overflow as i64),
