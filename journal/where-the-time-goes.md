@@ -3,3 +3,74 @@
 ## The question
 `estate` at scale 5 is 200 million facts, a million queries and 100,000 streams. One machine has neither the disk for it nor a network.
 On 15 hosts of four cores, in which phase does a diff wait, how long is each phase's tail, and are the machines computing, sending, syncing or waiting meanwhile?
+
+## The method
+`bench/cluster` with `--log-servers 15 --shards 15 --gateways 15 --retention 2m`, six machines of clients, and 120 s of traffic with the storm. `bench/phases` adds up a trace of one cut in 16.
+The hosts are virtual machines whose network is made of tunnels on their own cores. Their clocks drifted by up to 1 ms a minute, which was measured before and after, and taken out.
+Every check but the oracle's was made. Each table is **one run**.
+
+## The limit
+| | how it is counted | least |
+|---|---|---|
+| a write's way to its diff | 13 messages between machines, at 0.8 ms on the idle network: to the gateway, two to commit, to the cut log, two to commit, to a log server, to a region's programs, an area's, the world's, an evaluator, a gateway, the client. Then four syncs and eight turns, at 0.5 ms each | **16 ms** |
+| the storm | what first copies computed beyond their calm rate, 19 CPU seconds, spread over 60 cores; and the way above | **0.35 s** |
+
+## The first table
+The build is that of "Trace a sample of the cuts through the cluster", with seed 87001.
+
+| | measured | the limit |
+|---|---|---|
+| outside storms: median; p99 | **537; 3,170 ms** | 16 ms |
+| the storm's last diff; its restore's | **6.5; 5.6 s** | 0.35 s |
+| a write's acknowledgement: median; p99 | 75; 839 ms | 4 ms |
+
+That is worse than [0.6.0 on other such machines](the-target-at-full-size.md#the-release), which had 215 and 617 ms. The two were not run in turn.
+
+When the machines had finished each phase, in ms from when the cut was taken. A cut's oldest write had waited 127 ms by then, and 555 at the p99.
+
+| the median of 233 calm cuts | machines | half | 90% | the last | the last, at the p99 of cuts |
+|---|---|---|---|---|---|
+| the cut log has committed it | 3 | 44 | 63 | 63 | 266 |
+| log servers have the cut | 15 | 46 | 63 | 79 | 244 |
+| sources have published it | 15 | 52 | 78 | 97 | 2,033 |
+| programs of level 1 have | 14 | 70 | 102 | 118 | 1,090 |
+| level 4 | 8 | 88 | 119 | 126 | 797 |
+| level 5 | 5 | 124 | 162 | 162 | 1,492 |
+| level 6 | 1 | 192 | 192 | 192 | 608 |
+| evaluators have all views | 15 | 214 | 253 | 282 | 2,078 |
+| they have sent the diffs | 11 | 215 | 270 | 300 | 2,499 |
+| clients have them, by streams | 23 | 243 | 317 | 358 | 2,244 |
+
+| the storm | half | 90% | the last |
+|---|---|---|---|
+| programs of level 2 | 64 | 229 | 285 |
+| level 4 | 464 | 707 | 737 |
+| level 6 | 1,406 | 1,406 | 1,406 |
+| clients, by 37,584 streams | 1,938 | 3,792 | 6,236 |
+
+What the 60 cores did over the whole traffic:
+
+| computing in nodes | sending, outside them | on disk | withheld by the machines' hosts | idle |
+|---|---|---|---|---|
+| 24.0: evaluators 6.9, programs 6.2, gateways 5.7, logs 4.7, relays 0.5 | **18.8** | 0.6 | 6.1 | 10.3 |
+
+On the way to a cut's last view, the programs' and log servers' own turns took 1.2 ms of about 360. All the rest was **waiting for a message**: in a tunnel's queue, or for a core at its reader. On average 75 nodes were ready to run and had no core.
+A round trip took 1.6 ms on the idle hosts, and under this load 8 ms at the median and 22 at the 90th percentile. Each host sent 33,000 packets a second:
+
+| packets a second, of one host | |
+|---|---|
+| `progress` events to clients, each of which comes back as an acknowledgement | 8,000 |
+| programs to evaluators and to each other; the evaluators' bare acknowledgements | 5,700; 5,000 |
+| log servers | 2,000, and 3,700 at the cut log's leader |
+| the one relay of the first copies, on its host | 7,000 |
+
+**Why the last were last.**
+- *A slower machine.* One host lost 1.0 to 1.5 of its four cores to its neighbours, and was last in 13 to 29% of the cuts, by phase. Another had a follower of the cut log that trailed its leader by 80 to 120 ms for 20 s, and a third of the log servers read it.
+- *False alarms.* Readers changed copy 500 times a second, though nothing had failed, and gateways sent 91,000 streams to one another. Each change subscribes anew, and takes its progress directly until the relay has been trusted again.
+  So an evaluator got 3,000 packets a second, where about 700 had rows by estimate. That lengthens the queues, which raises more alarms.
+- *The storm's tail* is the standbys'. First copies were back at their calm rate of work after 2.3 s. Standbys rest meanwhile, and worked from 4 to 7 s, which is when the last diffs came. That some watches had moved to them is inferred from this and from the gateways' logs.
+
+So the machines mostly waited, and for packets of their own making. What to change is how they coordinate.
+
+## Which coordination costs what
+Which of the pace, the readers' timeouts, the relay's heartbeat, the standbys' batches and the servers' turns make those packets, and what does each cost in the wait? Only these machines have such a network.
