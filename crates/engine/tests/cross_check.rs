@@ -4,6 +4,7 @@
 //! or delete an absent one. Where the reference meets an error, an evaluator must report that one, and another takes its place.
 //! `CUTWATER_SEEDS=5000..25000` checks other programs than the usual ones.
 
+mod restoring;
 mod workers;
 
 use std::{
@@ -25,6 +26,7 @@ use cutwater_rows::{Changes, ChangesBuilder, Sign};
 use cutwater_store::parallel::Parallelism;
 use cutwater_tenant::{Basis, Outcome, PublicView, Tenant};
 use fastrand::Rng;
+use restoring::Restoring;
 use workers::Workers;
 
 const SEEDS: Range<u64> = 0..2000;
@@ -46,6 +48,11 @@ fn the_delta_rule_evaluator_agrees_with_the_reference() {
     check_programs(|plan, rng| {
         DeltaRules::with_parallelism(plan, Parallelism { threads: [1, 4][rng.usize(..2)], ..parallelism(rng) })
     });
+}
+
+#[test]
+fn an_evaluator_that_is_restored_after_each_step_agrees_with_the_reference() {
+    check_programs(|plan, rng| Restoring::new(plan, parallelism(rng)));
 }
 
 /// Each derived relation is the answer of a query. Queries come and go, and commits run out of fuel.

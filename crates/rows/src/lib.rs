@@ -10,6 +10,7 @@
 mod arity;
 mod changes;
 mod chunk;
+mod digest;
 mod divide;
 mod effects;
 mod expander;
@@ -24,6 +25,7 @@ mod varint;
 pub use arity::Arity;
 pub use changes::{Changes, ChangesBuilder, Sign};
 pub use chunk::{Chunk, Codes, Column, Columns, STREAM_CHUNK_BYTES, WATCH_CHUNK_BYTES};
+pub use digest::Digest;
 pub use divide::Divider;
 pub use effects::Effects;
 pub use expander::Expander;

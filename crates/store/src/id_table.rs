@@ -57,6 +57,8 @@ struct Bucket {
 #[derive(Clone, Copy, Debug)]
 struct IdMask(u32);
 
+crate::image_of_fields!(IdMask { 0 });
+
 impl Default for IdMask {
     fn default() -> IdMask {
         IdMask(LEAST_ID_MASK)
@@ -98,6 +100,8 @@ pub(crate) struct IdTable {
     successor: Option<Box<Successor>>,
 }
 
+crate::image_of_fields!(IdTable { buckets, len, mask, successor });
+
 #[derive(Debug)]
 struct Successor {
     buckets: Array<Bucket>,
@@ -105,6 +109,8 @@ struct Successor {
     copied: usize,
     paid: usize,
 }
+
+crate::image_of_fields!(Successor { buckets, copied, paid });
 
 /// A table that is only searched.
 #[derive(Clone, Copy)]

@@ -14,12 +14,16 @@ pub(crate) struct Ids {
     list: Option<Box<FreeList>>,
 }
 
+crate::image_of_fields!(Ids { bound, free, list });
+
 #[derive(Debug, Default)]
 struct FreeList {
     /// The free ids are in the bitmap if there is one, and otherwise here, in descending order.
     few: SmallVec<[u32; 4]>,
     bitmap: Option<Box<Bitmap>>,
 }
+
+crate::image_of_fields!(FreeList { few, bitmap });
 
 /// The free ids, in two levels, so that the lowest is found without a long scan.
 #[derive(Debug, Default)]
@@ -29,6 +33,8 @@ struct Bitmap {
     summary: Vec<u64>,
     first: usize,
 }
+
+crate::image_of_fields!(Bitmap { words, summary, first });
 
 impl Ids {
     /// A number above every id in use.

@@ -11,11 +11,14 @@
 //!
 //! A root's value is strictly better than any below it, so its count is that of all the members with that value.
 
+use std::io;
+
 use bytemuck::{Pod, Zeroable};
 use cutwater_plan::Extreme;
 use cutwater_rows::Type;
 use cutwater_store::{
     Array,
+    image::{Image, Reader, Writer},
     symbols::Symbols,
     table::words::{join_words, split_words},
 };
@@ -55,6 +58,19 @@ pub(crate) struct Heaps {
 }
 
 impl Heaps {
+    /// Writes all that does not follow from the plan.
+    pub fn save(&self, to: &mut Writer) -> io::Result<()> {
+        let Heaps { best: _, kind: _, nodes, members, member_bytes, taken_bytes, is_stale } = self;
+        (*members, *member_bytes, *taken_bytes, *is_stale).save(to)?;
+        nodes.save(to)
+    }
+
+    pub fn restore(&mut self, from: &mut Reader) -> io::Result<()> {
+        (self.members, self.member_bytes, self.taken_bytes, self.is_stale) = Image::load(from)?;
+        self.nodes = Image::load(from)?;
+        Ok(())
+    }
+
     pub fn new(best: Extreme, kind: Type) -> Heaps {
         Heaps { best, kind, nodes: Array::default(), members: 0, member_bytes: 0, taken_bytes: 0, is_stale: false }
     }

@@ -24,9 +24,12 @@ pub(crate) mod sampler;
 pub(crate) mod stopwatch;
 pub mod store;
 
+use std::io;
+
 use cutwater_plan::RuleError;
 use cutwater_rows::ChangesBuilder;
 use cutwater_store::{
+    image::{self, Image},
     symbols::Symbols,
     table::{self, NEW, Table, codec, hash::RowId},
 };
@@ -111,6 +114,31 @@ impl Derived {
             })
         })?;
         if self.errors().is_some_and(|errors| errors.present() > 0) { Err(Limit::Error) } else { Ok(()) }
+    }
+
+    /// Between steps: derives all rows of the outputs that are not stored.
+    pub(crate) fn derive_unstored(&mut self, run: Run) -> Metered {
+        run.scratch.prepaid = [0; 2];
+        self.with_join(run, |join, rounds| {
+            join.maintenance = Maintenance::Stateless;
+            join.code.strata.iter().filter(|it| it.maintenance == Maintenance::Stateless).try_for_each(|stratum| {
+                Rules { join, stratum, rounds, pruner: Pruner::new(&stratum.prunings), collect_at: 0, price: 0 }
+                    .run(Uncounted::All, in_order)
+            })
+        })
+    }
+
+    /// Between steps: writes all but its code.
+    pub(crate) fn save(&self, to: &mut image::Writer) -> io::Result<()> {
+        let Derived { code: _, store, rounds } = self;
+        rounds.save(to)?;
+        store.save(to)
+    }
+
+    /// Takes what one with the same code has saved.
+    pub(crate) fn restore(&mut self, from: &mut image::Reader) -> io::Result<()> {
+        self.rounds = Image::load(from)?;
+        self.store.restore(from)
     }
 
     /// Whether its tables may hold texts that are neither in its inputs nor among its constants.

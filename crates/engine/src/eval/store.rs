@@ -5,6 +5,7 @@
 //!
 //! A summary's source is never a summary, and equal summaries are stored once.
 
+use std::io;
 use std::{
     mem::{replace, take},
     ops::Range,
@@ -14,6 +15,7 @@ use cutwater_plan::Fold;
 use cutwater_rows::Type;
 use cutwater_store::{
     buffer::Buffer,
+    image::{Image, Reader, Writer},
     parallel::{BULK_MORSELS, Parallelism, parallel_map},
     reserve,
     symbols::Symbols,
@@ -130,6 +132,21 @@ impl Store {
             self.tables[table as usize].clear();
             self.unused.push(table);
         }
+    }
+
+    /// Between steps: writes its tables and heaps.
+    pub(crate) fn save(&self, to: &mut Writer) -> io::Result<()> {
+        self.tables.save(to)?;
+        self.summaries.iter().filter_map(Summary::heaps).try_for_each(|heaps| heaps.save(to))
+    }
+
+    /// Takes those of a store that was planned alike.
+    pub(crate) fn restore(&mut self, from: &mut Reader) -> io::Result<()> {
+        self.tables = Image::load(from)?;
+        self.summaries.iter_mut().try_for_each(|summary| match summary.accumulator.as_deref_mut() {
+            Some(Accumulator::Extreme(heaps, _)) => heaps.restore(from),
+            Some(Accumulator::Count | Accumulator::Sum) | None => Ok(()),
+        })
     }
 
     /// Brings a summary up to date with its source.

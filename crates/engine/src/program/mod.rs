@@ -11,6 +11,7 @@
 //! about to be deleted. A step that goes beyond either, or its [`WorkLimit`], is left half done, and the evaluator does nothing more.
 
 mod blame;
+mod image;
 pub(crate) mod loader;
 mod profile;
 pub(crate) mod ranked;

@@ -74,6 +74,7 @@ fn programs_and_queries_agree_with_naive_evaluation_through_storms() {
         let mut tenant = tenant_with(Budget::default(), columns, rules);
         let (mut spread, mut spread_tenant) =
             (DeltaRules::with_parallelism(&plan, FINE), Tenant::with_parallelism(Budget::default(), FINE));
+        let mut restoring = restoring::Restoring::new(&plan, FINE);
         add(&mut spread_tenant, 0, columns, rules);
         commit(&mut spread_tenant);
         let (mut rows, mut random) = ([BTreeSet::new(), BTreeSet::new()], fastrand::Rng::with_seed(seed));
@@ -86,6 +87,7 @@ fn programs_and_queries_agree_with_naive_evaluation_through_storms() {
             assert_eq!(step_of(&mut program, &transaction), expected, "step {step} of {rules}");
 
             assert_eq!(step_of(&mut spread, &transaction), expected, "step {step} of {rules}, in lanes");
+            assert_eq!(step_of(&mut restoring, &transaction), expected, "step {step} of {rules}, from an image");
 
             for tenant in [&mut tenant, &mut spread_tenant] {
                 [LINK, SCORE].into_iter().for_each(|view| tenant.change(view, &changes[view]));

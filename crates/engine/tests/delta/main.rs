@@ -20,6 +20,8 @@ mod queries;
 mod ranges;
 mod reads;
 mod rebuilds;
+#[path = "../restoring/mod.rs"]
+mod restoring;
 mod shapes;
 mod sharing;
 mod subsumption;

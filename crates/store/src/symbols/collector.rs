@@ -37,6 +37,8 @@ pub struct SymbolCollector {
     pub sweeps: u64,
 }
 
+crate::image_of_fields!(SymbolCollector { symbol_bytes, table_bytes, is_due, collection, changes, sweeps });
+
 /// One that is under way.
 struct Collection {
     marks: Marks,
@@ -47,8 +49,12 @@ struct Collection {
     unswept: u32,
 }
 
+crate::image_of_fields!(Collection { marks, tables, marked_from, unswept });
+
 /// A bit for each word that there was at the start.
 struct Marks(Vec<u64>);
+
+crate::image_of_fields!(Marks { 0 });
 
 impl SymbolCollector {
     /// Makes the next sweep due, and whole.

@@ -16,7 +16,7 @@ use std::{
     ops::Range,
 };
 
-use foldhash::{HashSet, quality::RandomState};
+use foldhash::HashSet;
 use prefetch_index::prefetch_index;
 
 use self::texts::Texts;
@@ -25,7 +25,8 @@ use crate::{
     buffer::Buffer,
     id_table::{AHEAD, IdTable, NONE},
     ids::Ids,
-    table::hash::digest,
+    parallel::{Parallelism, parallel_map},
+    table::hash::{Seeded, digest},
 };
 
 /// What a symbol costs beyond its text: its entry, and its share of the hash table.
@@ -33,6 +34,8 @@ const ENTRY_BYTES: usize = 16;
 
 /// How many texts have their cache misses together.
 const BATCH_TEXTS: usize = 512;
+/// A thread checks so many in a row.
+const TASK_TEXTS: u32 = 64 << 10;
 /// Texts often come in the order of their words. That is tried first, as long as it holds for all but one in so many.
 const TEXTS_PER_MISS: usize = 16;
 /// Fewer texts are not worth that, as the first two would each wait for the memory.
@@ -47,10 +50,12 @@ pub struct Symbols {
     /// By word, the [`digest`] of its text, if its owner wants those.
     digests: Option<Array<u32>>,
     temporary: HashSet<u32>,
-    hasher: RandomState,
+    hasher: Seeded,
     text_bytes: usize,
     longest: usize,
 }
+
+crate::image_of_fields!(Symbols { texts, ids, words, digests, text_bytes, longest; temporary, hasher });
 
 impl Symbols {
     /// An interner that has [`Symbols::digests`].
@@ -190,6 +195,22 @@ impl Symbols {
         self.longest
     }
 
+    /// Whether it has as many texts as it counts, and each is where its hash says. One that has changed in memory is not.
+    pub fn is_sound(&self, parallelism: Parallelism) -> bool {
+        let (bound, buckets) = (self.ids.bound(), self.words.buckets());
+        let counts = parallel_map(parallelism, (0..bound).step_by(TASK_TEXTS as usize), |first| {
+            let words = first..bound.min(first.saturating_add(TASK_TEXTS));
+            let words = Vec::from_iter(words.filter(|&word| self.texts.get(word).is_some()));
+            let hashes = Vec::from_iter(words.iter().map(|&word| hash(&self.hasher, self.text(word))));
+            let is_found = |(at, (&word, &hash)): (usize, (&u32, &u64))| {
+                buckets.prefetch(hashes.get(at + AHEAD).copied().unwrap_or(hash));
+                buckets.find(hash, |found| found == word).is_some()
+            };
+            words.iter().zip(&hashes).enumerate().all(is_found).then_some(words.len())
+        });
+        counts.into_iter().sum::<Option<usize>>() == Some(self.words.len())
+    }
+
     /// Frees every symbol that is not `in_use`. Takes time in proportion to [`Symbols::bound`].
     pub fn retain(&mut self, in_use: impl FnMut(u32) -> bool) {
         self.retain_among(0..self.ids.bound(), in_use);
@@ -271,13 +292,13 @@ pub(crate) fn prefetch_text(text: &[u8]) {
 }
 
 #[inline]
-fn hash(state: &RandomState, text: &[u8]) -> u64 {
-    let mut hasher = state.build_hasher();
+fn hash(state: &Seeded, text: &[u8]) -> u64 {
+    let mut hasher = state.0.build_hasher();
     hasher.write(text);
     hasher.finish()
 }
 
-fn hashes(texts: &Texts, state: &RandomState, words: &[u32]) -> Buffer<u64> {
+fn hashes(texts: &Texts, state: &Seeded, words: &[u32]) -> Buffer<u64> {
     prefetch(texts, words);
     words.iter().map(|&word| hash(state, text(texts, word))).collect()
 }

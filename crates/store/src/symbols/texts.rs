@@ -21,12 +21,16 @@ pub(super) struct Texts {
     pages: Vec<Page>,
 }
 
+crate::image_of_fields!(Texts { entries, pages });
+
 #[derive(Debug, Default)]
 struct Page {
     bytes: Vec<u8>,
     long: Vec<Box<[u8]>>,
     garbage: usize,
 }
+
+crate::image_of_fields!(Page { bytes, long, garbage });
 
 impl Texts {
     #[inline(always)]

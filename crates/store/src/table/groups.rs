@@ -54,6 +54,8 @@ pub struct Groups {
     spilled: u32,
 }
 
+crate::image_of_fields!(Groups { heads, links, pages, lists, spilled });
+
 /// The links, as they tell which rows are heads.
 struct Heads<'a>(&'a [u32]);
 
@@ -103,6 +105,12 @@ impl Groups {
     /// Whether a row is the first of its group. It stays so until it is removed, or another is moved to the front.
     pub fn is_head(&self, id: RowId) -> bool {
         Heads(&self.links).has(id)
+    }
+
+    /// Whether a row is in a group, at the place that its link says.
+    pub(super) fn has(&self, group: &Group, id: RowId) -> bool {
+        let place = if self.is_head(id) { 0 } else { self.links[id as usize] };
+        self.members(group).get(place as usize) == Some(&id)
     }
 
     /// How many groups there are.

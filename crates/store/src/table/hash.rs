@@ -1,15 +1,42 @@
 //! The hash of a key.
 
-use std::{hash::BuildHasher, sync::LazyLock};
+use std::{
+    hash::BuildHasher,
+    sync::{LazyLock, OnceLock},
+};
+
+use foldhash::{
+    SharedSeed,
+    quality::{RandomState, SeedableRandomState},
+};
 
 /// A row's place in its table.
 pub type RowId = u32;
 
 const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
 
-/// Secret, so that no tenant can choose numbers that collide.
+/// Secret, so that no tenant can choose numbers or texts that collide.
+static SEED: OnceLock<u64> = OnceLock::new();
+
+/// The seed of all hash tables in this process. It is random, unless one is `wanted` before the first is made. An image is good only
+/// with its own.
+pub fn seed(wanted: Option<u64>) -> u64 {
+    *SEED.get_or_init(|| wanted.unwrap_or_else(|| RandomState::default().hash_one(0)))
+}
+
+/// Hashes by that seed.
+#[derive(Debug)]
+pub(crate) struct Seeded(pub SeedableRandomState);
+
+impl Default for Seeded {
+    fn default() -> Seeded {
+        static SHARED: LazyLock<SharedSeed> = LazyLock::new(|| SharedSeed::from_u64(seed(None)));
+        Seeded(SeedableRandomState::with_seed(!seed(None), &SHARED))
+    }
+}
+
 static HASHER: LazyLock<Hasher> = LazyLock::new(|| {
-    let state = foldhash::quality::RandomState::default();
+    let Seeded(state) = Seeded::default();
     Hasher { factor: state.hash_one(0) | 1, seed: state.hash_one(1) }
 });
 

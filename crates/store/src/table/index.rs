@@ -1,5 +1,7 @@
 //! The indexes of a table: each has the `groups` of a key, or is an `interval` index.
 
+use std::io;
+
 use super::{
     NONE, Table, clear,
     groups::{Group, Groups},
@@ -10,7 +12,10 @@ use super::{
     typical_slot_bytes,
     words::{BATCH_ROWS, Column, few},
 };
-use crate::buffer::Buffer;
+use crate::{
+    buffer::Buffer,
+    image::{Image, Reader, Writer},
+};
 
 /// An index's place in its table.
 pub type IndexId = u32;
@@ -89,6 +94,24 @@ impl Index {
             Index::Interval(interval) => *interval.key == *key && Some(interval.ends) == ends,
             Index::Dropped => false,
         }
+    }
+}
+
+impl Image for Index {
+    fn save(&self, to: &mut Writer) -> io::Result<()> {
+        match self {
+            Index::Hash(offsets, groups) => 0u8.save(to).and_then(|()| offsets.save(to)).and_then(|()| groups.save(to)),
+            Index::Interval(interval) => 1u8.save(to).and_then(|()| interval.save(to)),
+            Index::Dropped => 2u8.save(to),
+        }
+    }
+
+    fn load(from: &mut Reader) -> io::Result<Index> {
+        Ok(match u8::load(from)? {
+            0 => Index::Hash(Image::load(from)?, Image::load(from)?),
+            1 => Index::Interval(Image::load(from)?),
+            _ => Index::Dropped,
+        })
     }
 }
 

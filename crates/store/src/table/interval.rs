@@ -53,6 +53,8 @@ pub(super) struct IntervalIndex {
     most: usize,
 }
 
+crate::image_of_fields!(IntervalIndex { key, ends, groups, sorted, entries, scales, rows, most });
+
 impl IntervalIndex {
     pub fn new(key: &[u32], ends: IntervalColumns) -> IntervalIndex {
         let ((groups, sorted, entries, rows, most), scales) = (Default::default(), [0; _]);

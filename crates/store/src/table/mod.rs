@@ -18,6 +18,7 @@ mod index;
 mod interval;
 mod record;
 mod search;
+mod soundness;
 #[cfg(test)]
 mod tests;
 pub mod words;
@@ -89,6 +90,21 @@ pub struct Table {
     /// Whether most rows of the last batch that was inserted were new.
     is_filling: bool,
 }
+
+crate::image_of_fields!(Table {
+    touched,
+    present,
+    committed,
+    bytes,
+    needed_bytes,
+    kinds,
+    records,
+    rows,
+    indexes,
+    ids,
+    unindexed,
+    is_filling
+});
 
 impl Table {
     /// A table with these columns, and this many words of payload for each row.

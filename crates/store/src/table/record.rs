@@ -24,6 +24,8 @@ pub(super) const OMITTED: u32 = 0;
 #[allow(clippy::box_collection, reason = "hardly any of a million tables has one")]
 pub(super) struct LargeCounts(Option<Box<BTreeMap<RowId, i64>>>);
 
+crate::image_of_fields!(LargeCounts { 0 });
+
 pub(super) struct Records {
     pub words: Array<u32>,
     pub large_counts: LargeCounts,
@@ -33,6 +35,8 @@ pub(super) struct Records {
     pub payload: u32,
     pub stride: u32,
 }
+
+crate::image_of_fields!(Records { words, large_counts, places, payload, stride });
 
 /// The records, for a loop that only reads them.
 #[derive(Clone, Copy)]
