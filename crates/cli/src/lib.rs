@@ -16,6 +16,7 @@ mod demo;
 mod do_without;
 mod eval;
 mod gateway;
+mod images;
 mod init;
 mod label;
 mod listing;

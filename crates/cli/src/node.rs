@@ -37,6 +37,7 @@ use crate::{
     Allocator,
     data_dir::DataDir,
     gateway::GatewayFlags,
+    images,
     init::Permit,
     label::Label,
     logging::Logging,
@@ -213,9 +214,12 @@ impl RunNode {
                 Box::new(ServingFiles::new(role, data.node_dir(&self.name)))
             }
             NodeKind::Program { program, .. } => {
-                discard_other_rules(&*process.disk(), catalog.rules_digest(program))?;
+                let rules = catalog.rules_digest(program);
+                discard_other_rules(&*process.disk(), rules)?;
+                let imaging = images::prepare(rules, &secrets, data.node_dir(&self.name));
                 process.pin_among(programs_beside(layout, me));
-                Box::new(ProgramNode::new(&mut process, catalog, me)?.with_at_most(memory_for_rows()))
+                let node = ProgramNode::new(&mut process, catalog, me)?.with_at_most(memory_for_rows());
+                Box::new(node.with_images(&mut process, imaging))
             }
             NodeKind::Query { .. } => Box::new(QueryEvaluator::new(&mut process, catalog, me)?),
             NodeKind::Examiner => Box::new(Examiner::new(&mut process, catalog, me)),

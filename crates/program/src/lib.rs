@@ -1,7 +1,7 @@
 //! One copy of a program: cuts come in through an inlet, go through the evaluator, and leave as a stream.
 //!
-//! The evaluator's state is never saved. A copy that starts loads its inputs' snapshots at the last cut that its own
-//! stream holds, or as early as they allow if it holds none that is of use, and goes on from there.
+//! A copy that starts loads its inputs' snapshots at the last cut that its own stream holds, or as early as they allow if it holds
+//! none that is of use, and goes on from there. One of its [`images`] spares it that load.
 //!
 //! Each cut is one transaction, and its result is appended under the same cut. The evaluator takes in a large one while
 //! it is still coming, and its result is sent while the rest is still being made. So the hops of a storm overlap.
@@ -19,6 +19,7 @@ mod blame;
 mod evaluation;
 mod filter;
 mod gap;
+mod images;
 mod limits;
 mod permits;
 mod returns;
@@ -43,10 +44,12 @@ use cutwater_store::parallel::Parallelism;
 use cutwater_stream::{Arrival, Delta, Inlet, Input, Outlet, Payload, Policy, RelayClient, Scopes, Selection, Stream};
 use cutwater_topology::{Audience, Catalog, Network, NodeKind, Program, Publisher, Span};
 
+pub use self::images::{ImageCounts, Imaging, discard_images};
 use self::{
     blame::Rounds,
     evaluation::{Output, Steps},
     gap::{OwnGaps, State},
+    images::Images,
     limits::Standing,
     runner::Runner,
     staging::Staging,
@@ -77,6 +80,7 @@ pub struct ProgramNode {
     published: Option<(Epoch, Cut)>,
     inlet: Inlet,
     runner: Staging,
+    images: Option<Box<Images>>,
     deferral: Deferral,
     outlet: Outlet,
     /// The relay that it reads through, if any.
@@ -130,6 +134,8 @@ struct Setup {
     new_cut_memory: u64,
     /// Whether the program's `memory` has been lowered to what the process can hold.
     is_ulimited: bool,
+    /// How much of the disk its images leave free.
+    disk_reserve: u64,
     steps: Steps,
 }
 
@@ -201,6 +207,7 @@ impl ProgramNode {
             ulimit: u64::MAX,
             new_cut_memory: u64::MAX,
             is_ulimited: false,
+            disk_reserve: network.limits.evaluator_free_bytes.max(network.limits.log_low_watermark).saturating_mul(2),
             steps,
         };
         Ok(ProgramNode {
@@ -212,6 +219,7 @@ impl ProgramNode {
             published,
             inlet: setup.inlet(published.max(span.since)),
             runner: setup.runner(),
+            images: None,
             deferral: Deferral::default(),
             outlet,
             relay,
@@ -293,7 +301,7 @@ impl ProgramNode {
             match self.take_in(io)? {
                 Intake::Nothing => break,
                 Intake::Again => {}
-                Intake::Arrival(arrival) => self.runner.push(arrival),
+                Intake::Arrival(arrival) => self.give(arrival),
                 Intake::Gap(cut) => (gap, self.has_skipped) = (Some(cut), true),
                 Intake::Reload(absent) => return self.reload(io, &absent | &self.absences.undeleted),
             }
@@ -341,7 +349,8 @@ impl ProgramNode {
 
     /// Tells its readers if large work holds it up: its own, that of others for which it rests, or an input's. Returns when to do so again.
     fn tell_busy(&mut self, io: &mut dyn Io, is_deferred: bool) -> Instant {
-        let is_busy = self.cut.is_some() && (is_deferred || self.runner.is_busy() || self.inlet.is_held_up(io.now()));
+        let is_held_up = is_deferred || self.runner.lacks_evaluator() || self.inlet.is_held_up(io.now());
+        let is_busy = self.cut.is_some() && (is_held_up || self.runner.is_busy());
         if is_busy { self.outlet.tell_busy(io) } else { Instant::NEVER }
     }
 
@@ -434,6 +443,9 @@ impl ProgramNode {
         let resumes = self.cut.is_none()
             && matches!(self.state, State::Evaluating { resumes_at } | State::Failed { resumes_at, .. } if resumes_at == Some((epoch, cut)));
         (self.load_patience, self.is_mid_cut) = (Patience::LOAD, false);
+        if let Some(rows) = rows.as_deref().filter(|_| self.cut.is_none()) {
+            self.note_load(io, cut, rows);
+        }
         let is_next = self.cut.replace(cut).is_some() || resumes;
         let is_kept = self.is_kept(cut);
         let stream = self.outlet.stream_mut(self.publisher);
@@ -532,6 +544,16 @@ fn inputs(program: &Program, share: &Share, catalog: &Catalog, me: NodeId) -> Ve
 
 impl Role for ProgramNode {
     fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        self.on_event(io, link, event).inspect_err(|_| self.discard_images_for_good())
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
+        self.take_turn(io).inspect_err(|_| self.discard_images_for_good())
+    }
+}
+
+impl ProgramNode {
+    fn on_event(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         match (link.service, link.dialed) {
             (Service::Stream, true) => {
                 let fetch = self.absences.fetch.as_mut().map(|fetch| &mut fetch.inlet).filter(|inlet| inlet.owns(link));
@@ -560,7 +582,7 @@ impl Role for ProgramNode {
         Ok(())
     }
 
-    fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
+    fn take_turn(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         if let Some(end) = self.end_of_span() {
             return Ok(self.serve_only(io, end)?.min(self.deferral.claim(io, false)));
         }
@@ -568,17 +590,19 @@ impl Role for ProgramNode {
             self.set_priority(io);
         }
         let Pending { is_behind, deadline } = match self.state {
+            _ if self.images.as_ref().is_some_and(|images| images.is_restoring()) => self.restore(io)?,
             State::Evaluating { .. } => self.evaluate(io)?,
             State::Failed { .. } => self.await_gap(io)?,
             State::InGap(_) => self.pass_gap(io)?,
         };
         let has_large_work = self.cut.is_some() && !self.span.is_staged && self.runner.is_busy();
         let deadline = deadline.min(self.try_tenants(io)?).min(self.deferral.claim(io, has_large_work));
+        let deadline = deadline.min(self.tend_images(io)?);
         let heavy_cut = self.awaited_permit();
         if std::mem::replace(&mut self.heavy_cut, heavy_cut) != heavy_cut && heavy_cut.is_some() {
             self.reporter.expedite();
         }
-        let floor = self.floor();
+        let (floor, is_reading_image) = (self.floor(), self.images.as_ref().is_some_and(|it| it.is_reading()));
         let report = || Report {
             heavy_cut,
             progress: self.inlet.epoch().zip(self.cut).map(|(epoch, cut)| Progress { epoch, cut, needs: cut }),
@@ -591,14 +615,19 @@ impl Role for ProgramNode {
             is_failure_final: matches!(self.state, State::Failed { is_final: true, .. }),
             is_failure_heavy: matches!(self.state, State::Failed { is_heavy: true, .. }),
             process_memory: self.setup.is_ulimited.then_some(self.setup.program.memory),
-            counters: self.runner.counters(),
+            counters: self
+                .runner
+                .counters()
+                .into_iter()
+                .chain(self.images.iter().flat_map(|it| it.counters()))
+                .collect(),
             ..Report::default()
         };
         let deadline = deadline
             .min(self.outlet.poll(io)?)
             .min(self.reporter.poll(io, report) + REPORT_LEEWAY)
             .min(self.absences.fetch.as_mut().map_or(Instant::NEVER, |fetch| fetch.inlet.poll(io)))
-            .min(self.inlet.poll(io));
+            .min(if is_reading_image { Instant::NEVER } else { self.inlet.poll(io) });
         self.tell_relays(io);
         let deadline = if self.relays.wake(&mut self.inlet) { Instant::START } else { deadline };
         let awaits_others = self.absences.fetch.is_some() || self.tenant_trials.is_running() || heavy_cut.is_some();

@@ -37,7 +37,7 @@ pub(crate) struct Runner {
     is_loading: bool,
     limits: Limits,
     patience: Patience,
-    /// `None` while a worker thread has it, and once it is exhausted.
+    /// `None` while a worker thread has it or it is lent, and once it is exhausted.
     evaluator: Option<Box<DeltaRules>>,
     exhausted: Option<Exhausted>,
     worker: Option<Job<Returned>>,
@@ -100,7 +100,7 @@ impl Runner {
         if self.output_bytes >= worker_bytes || !self.has_work() {
             return;
         }
-        let Some(mut evaluator) = self.evaluator.take() else { return };
+        let Some(mut evaluator) = self.evaluator.take() else { return self.pass_empty_cuts() };
         evaluator.limit(self.limits.memory, self.limits.ceiling, self.limits.work);
         evaluator.limit_turns(self.limits.turn.clone());
         let is_large = self.is_large();
@@ -147,6 +147,42 @@ impl Runner {
         (self.undefined, self.step_cost) = (evaluator.undefined(), evaluator.step_cost());
         self.exhausted = evaluator.exhausted();
         self.evaluator = self.exhausted.is_none().then_some(evaluator);
+    }
+}
+
+/// An evaluator is lent between cuts, to be written as an image or filled from one.
+impl Runner {
+    /// The evaluator, if all that it has been given has come out again.
+    pub(crate) fn idle_evaluator(&self) -> Option<&DeltaRules> {
+        self.evaluator.as_deref().filter(|_| self.cuts.is_empty() && self.input.is_empty())
+    }
+
+    pub(crate) fn lend(&mut self) -> Box<DeltaRules> {
+        self.profile = self.idle_evaluator().expect("an evaluator between cuts").profile();
+        self.evaluator.take().expect("it is here")
+    }
+
+    /// It has its first cut behind it.
+    pub(crate) fn give_back(&mut self, evaluator: Box<DeltaRules>) {
+        (self.undefined, self.is_loading) = (evaluator.undefined(), false);
+        self.evaluator = Some(evaluator);
+    }
+
+    /// Whether rows wait for an evaluator that is lent.
+    pub(crate) fn lacks_evaluator(&self) -> bool {
+        self.is_lent() && !self.input.is_empty()
+    }
+
+    fn is_lent(&self) -> bool {
+        self.evaluator.is_none() && self.worker.is_none() && self.exhausted.is_none()
+    }
+
+    /// Cuts without rows need no evaluator.
+    fn pass_empty_cuts(&mut self) {
+        if self.is_lent() && self.input.iter().all(|it| matches!(it, Arrival::Cut(it) if it.changes.is_empty())) {
+            self.output.extend(self.input.drain(..).map(|_| Output::End(StepCost::default())));
+            (self.queued, self.input_bytes) = (0, 0);
+        }
     }
 }
 

@@ -49,6 +49,8 @@ impl ProgramNode {
             self.state.end_trial(io);
             self.tenant_trials.end(io);
             self.drop_evaluator(io);
+            // Or the next process would load, only to make the last cuts again.
+            self.outlet.stream_mut(self.publisher).flush()?;
         }
         if let Some(notice) = self.own_gaps.of(epoch)
             && !self.outlet.follow(self.publisher, notice.epoch, &notice.lineage)?

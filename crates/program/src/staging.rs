@@ -14,6 +14,7 @@ use std::{
     time::Duration,
 };
 
+use cutwater_engine::DeltaRules;
 use cutwater_protocol::Cut;
 use cutwater_rows::{ChangesBuilder, Row, Tally};
 use cutwater_runtime::{Disk, Fatal, File, Instant, Io, decode_positional, kib, mib, record};
@@ -222,6 +223,12 @@ impl Staging {
         }
         let deadline = self.inner.run(io, pulse).min(self.release_memory(io));
         Ok(if was_whole && self.inner.has_room() { Instant::START } else { deadline })
+    }
+
+    /// Goes on with the evaluator that it has lent, which has been restored in place of a load.
+    pub(crate) fn resume(&mut self, evaluator: Box<DeltaRules>) {
+        self.is_loading = false;
+        self.inner.give_back(evaluator);
     }
 
     pub(crate) fn next_cut(&self) -> Option<Cut> {

@@ -148,7 +148,7 @@ impl ProgramNode {
         !self.has_skipped && !self.absences.by_cut.cover_tenants(&notice.gaps, first, last)
     }
 
-    fn is_last_kept(&self, cut: Cut) -> bool {
+    pub(crate) fn is_last_kept(&self, cut: Cut) -> bool {
         self.is_kept(cut) && !self.is_kept(cut.next())
     }
 

@@ -92,11 +92,19 @@ pub trait File: Send + Sync {
     /// Exactly `length` bytes from `offset` on.
     fn read(&self, offset: u64, length: usize) -> io::Result<Bytes>;
 
-    /// The same if that takes no wait for the disk. Otherwise it asks the disk for them, so that many reads can overlap.
+    /// The same into a buffer.
+    fn read_into(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        self.read(offset, into.len()).map(|bytes| into.copy_from_slice(&bytes))
+    }
+
+    /// As [`File::read`], if that takes no wait for the disk. Otherwise it asks the disk for them, so that many reads can overlap.
     fn read_cached(&self, offset: u64, length: usize) -> Option<Bytes>;
 
     /// Drops all that lies beyond `size`.
     fn truncate(&self, size: u64) -> io::Result<()>;
+
+    /// A hint that so many bytes from `offset` on should go to the disk now. It waits for nothing and promises nothing.
+    fn start_writeback(&self, _offset: u64, _length: u64) {}
 
     /// Makes durable all that was written before the call.
     fn sync(&self) -> io::Result<()>;

@@ -46,6 +46,14 @@ pub enum Fatal {
     /// A program's copy has evaluated cuts that are now within a gap, or the other way round.
     #[error("this copy's stream has other gaps than have been decided")]
     OtherGaps,
+    /// A program's copy has loaded a cut that it had published, and has come to other rows.
+    #[error(
+        "this copy's stream differs from an evaluation from scratch, and is discarded. Check the memory of this host"
+    )]
+    WrongStream,
+    /// A program's copy has restored an image, and has other rows than its stream.
+    #[error("this copy's image differs from its stream, and is discarded. Check the memory of this host")]
+    WrongImage,
     /// The folder has the logs of another cluster than most of the cut log's servers have.
     #[error(
         "the logs in this folder are those of cluster {found:016x}, and the other log servers have cluster {expected:016x}. They \

@@ -29,6 +29,7 @@ use crate::{
     failures::{self, Failures, short_memory},
     history::History,
     hosts,
+    images::{self, Images},
     impostors::Impostors,
     random_network::RandomNetwork,
     revisions::Revisions,
@@ -83,6 +84,7 @@ pub(crate) struct Cluster {
     pub(crate) limit: Cell<(Duration, &'static str)>,
     /// Which machines of the logs are not what they should be.
     pub(crate) impostors: Impostors,
+    pub(crate) images: Images,
     world: RefCell<World>,
     history: Rc<RefCell<History>>,
     /// The earliest deadline of those who wait.
@@ -131,6 +133,7 @@ impl Cluster {
             odometers: RefCell::default(),
             limit: Cell::new((Duration::MAX, "")),
             impostors: Impostors::default(),
+            images: Images::default(),
             world: RefCell::new(world),
             history: history.clone(),
             next_deadline: Cell::new(Duration::MAX),
@@ -164,7 +167,8 @@ impl Cluster {
         let (program_mode, is_short_of_memory) = (self.program_mode.clone(), self.is_short_of_memory.clone());
         let work = if self.spec.has_tenant_gaps { crate::tenant_gaps::WORK } else { failures::WORK };
         let (ulimit, is_starved) = (self.ulimit.clone(), self.spec.failures == Failures::Starved);
-        let new_cut_memory = self.new_cut_memory.clone();
+        let (new_cut_memory, has_images) = (self.new_cut_memory.clone(), self.spec.has_images);
+        let audit = self.images.audit.clone();
         let shorten = if is_starved { ProgramNode::with_at_most } else { ProgramNode::with_new_cuts_within };
         let (settings, hears_hosts) = (self.settings(), self.hears_hosts.clone());
         match node.kind {
@@ -176,11 +180,13 @@ impl Cluster {
                 let (catalog, draw) = (catalog(io), io.random());
                 let is_small = program_mode.get().unwrap_or(draw.is_multiple_of(3));
                 let may_run_away = catalog.program(program).is_some_and(|it| it.memory == failures::MEMORY);
+                let imaging = has_images.then(|| images::imaging(catalog.rules_digest(program), draw, audit.get()));
                 let node = ProgramNode::new(io, catalog, me)?.with_at_most(ulimit.get());
                 let node = node.with_new_cuts_within(new_cut_memory.get());
                 let node = if may_run_away { node.with_work_of(work) } else { node };
                 let node = if is_short_of_memory.get() { shorten(node, short_memory(draw)) } else { node };
-                Ok(if is_small { node.with_steps_of(SMALL_STEP_BYTES) } else { node })
+                let node = if is_small { node.with_steps_of(SMALL_STEP_BYTES) } else { node };
+                Ok(imaging.into_iter().fold(node, |node, imaging| node.with_images(io, imaging)))
             }),
             NodeKind::Query { .. } => world.add_at(machine, name, move |io| {
                 let (catalog, pieces) = (catalog(io), 1 + io.random() as usize % MAX_PIECES);
@@ -322,6 +328,7 @@ impl Cluster {
             while !std::mem::take(&mut self.replies.borrow_mut().has_new)
                 && let Some(node) = world.step(next_deadline)
             {
+                self.images.observe(&world, node);
                 if let Some(beyond) = self.fruitless_steps(&world, node).checked_sub(MAX_BUSY_STEPS) {
                     let node = self.node(node);
                     let is_replay = matches!(node.kind, NodeKind::Program { .. }) && beyond < self.replay_steps.get();

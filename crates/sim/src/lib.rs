@@ -34,6 +34,7 @@ mod freshness;
 mod history;
 mod host_machine;
 mod hosts;
+mod images;
 mod impostors;
 #[cfg(test)]
 mod lost_in_a_move;

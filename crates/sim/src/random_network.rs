@@ -63,6 +63,8 @@ pub(crate) struct RandomNetwork {
     pub(crate) added: usize,
     /// Whether log servers restart during the long absence of a mate.
     pub(crate) has_absences: bool,
+    /// Whether programs write images, however small they are.
+    pub(crate) has_images: bool,
     /// How many relays each copy has, though the network is too small to be given any.
     pub(crate) relays: usize,
     /// Whether it runs on hosts that come and go.

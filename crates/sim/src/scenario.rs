@@ -20,7 +20,7 @@ use crate::{
     Summary,
     cluster::{Cluster, Task, alongside, join_all, task},
     failures::{Failures, outlast_a_failure, stand_and_mend},
-    hosts,
+    hosts, images,
     nemesis::{Fault, Nemesis},
     operator::{Operator, settle},
     partial, promises,
@@ -108,6 +108,7 @@ pub fn run_with_tenant_gaps(seed: u64) -> Summary {
 fn run_seed(seed: u64, network: fn(&mut Rng) -> RandomNetwork) -> Summary {
     let mut rng = Rng::with_seed(seed);
     let mut spec = RandomNetwork { relays: (seed % 3) as usize, has_absences: seed % 2 == 1, ..network(&mut rng) };
+    spec.has_images = seed % 5 != 4;
     let mut placement = Placement {
         replicas: if rng.u8(..6) == 0 { 1 } else { 2 },
         log_servers: Some(if rng.u8(..5) == 0 { 6 } else { 3 }),
@@ -139,10 +140,11 @@ pub(crate) fn run_and_check(cluster: &Cluster, mut rng: Rng, disturb: impl Async
     let false_alarm =
         world.fatal_errors().iter().find(|(_, why)| history.restores == 0 && why.contains("were restored"));
     assert_eq!(false_alarm, None, "a node stops for a restore, and there was none");
+    images::check(&world);
     let deaths = cluster.nodes().into_iter().map(|node| world.deaths(node)).sum();
     let counts = history.counts().chain([("seconds", world.now().as_secs()), ("restarts", deaths)]);
     let changes = cluster.spec.has_hosts.then(|| hosts::counts(cluster)).into_iter().flatten();
-    Summary { digest: world.digest(), counts: counts.chain(changes).collect() }
+    Summary { digest: world.digest(), counts: counts.chain(changes).chain(cluster.images.counts()).collect() }
 }
 
 fn is_supervised(spec: &RandomNetwork) -> bool {

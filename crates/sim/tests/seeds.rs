@@ -78,7 +78,7 @@ fn replays_agree_though_waits_changes_and_failures_are_packed_together(part: u64
 }
 
 /// The tests above are worth little unless these things happen in their seeds.
-#[test_case(|half| run(2 * half), 60, &["restores", "waits for the operator", "cuts skipped by relays"]; "plain")]
+#[test_case(|half| run(2 * half), 60, &["restores", "waits for the operator", "cuts skipped by relays", "images restored", "images refused", "audits"]; "plain")]
 #[test_case(run_with_feeds, 30, &["continued writes"]; "feeds")]
 #[test_case(run_with_causes, 30, &["cuts with a cause", "continued writes"]; "causes")]
 #[test_case(run_with_failures, 60, &["diffs across gaps"]; "failures")]

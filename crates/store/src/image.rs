@@ -107,7 +107,12 @@ impl<'a> Reader<'a> {
         let mut sums = vec![0; size as usize / (label.block_bytes + SUM_BYTES) + 1];
         let length = (size as usize).checked_sub(SUM_BYTES * sums.len()).ok_or_else(damaged)?;
         read_at(length as u64, cast_slice_mut(&mut sums))?;
-        Ok(Reader { read_at, label, parallelism, length, sums, block: Vec::new(), taken: 0, next: 0 })
+        let reader = Reader { read_at, label, parallelism, length, sums, block: Vec::new(), taken: 0, next: 0 };
+        // No field would have an empty last block read.
+        if length.is_multiple_of(label.block_bytes) {
+            reader.read_block(length / label.block_bytes, &mut [])?;
+        }
+        Ok(reader)
     }
 
     /// Fills a buffer with the next bytes.

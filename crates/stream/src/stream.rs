@@ -144,6 +144,11 @@ impl Stream {
         self.discard_if_damaged(deleted)
     }
 
+    /// Writes the cuts that it has only in memory, unless it is within one.
+    pub fn flush(&mut self) -> Result<(), Fatal> {
+        Ok(self.content.as_mut().filter(|content| content.is_whole).map_or(Ok(()), Content::flush)?)
+    }
+
     pub(crate) fn take_back(&mut self) -> Result<(), Fatal> {
         Ok(self.content.as_mut().map_or(Ok(()), Content::take_back)?)
     }

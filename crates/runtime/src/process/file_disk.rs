@@ -86,13 +86,7 @@ impl OpenFile {
     fn write_behind(&self) {
         let (written_back, since) = &mut *self.written_back.lock().expect("no panic under the lock");
         if self.size() >= *written_back + WRITEBACK_BYTES && since.elapsed() >= WRITEBACK_INTERVAL {
-            // Linux starts to write the dirty pages of the range, and drops only those that were clean.
-            if let Some((file, housekeeping)) = self.file.clone().zip(self.housekeeping.as_ref()) {
-                let offset = *written_back;
-                housekeeping
-                    .blocks
-                    .run(move || _ = fadvise(file, offset, NonZero::new(WRITEBACK_BYTES), Advice::DontNeed));
-            }
+            self.start_writeback(*written_back, WRITEBACK_BYTES);
             *written_back += WRITEBACK_BYTES;
             *since = Instant::now();
         }
@@ -238,8 +232,12 @@ impl File for OpenFile {
 
     fn read(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let mut bytes = vec![0; length];
-        self.file().read_exact_at(&mut bytes, offset)?;
+        self.read_into(offset, &mut bytes)?;
         Ok(bytes.into())
+    }
+
+    fn read_into(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        self.file().read_exact_at(into, offset)
     }
 
     fn read_cached(&self, offset: u64, length: usize) -> Option<Bytes> {
@@ -255,6 +253,13 @@ impl File for OpenFile {
         self.file().set_len(size)?;
         self.size.store(size, Ordering::Release);
         Ok(())
+    }
+
+    /// Linux starts to write the dirty pages of the range, and drops only those that were clean.
+    fn start_writeback(&self, offset: u64, length: u64) {
+        if let Some((file, housekeeping)) = self.file.clone().zip(self.housekeeping.as_ref()) {
+            housekeeping.blocks.run(move || _ = fadvise(file, offset, NonZero::new(length), Advice::DontNeed));
+        }
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -1,0 +1,234 @@
+//! Stories of images: a restart from one, faults at each of its steps, and corrupt tables.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use cutwater_gateway::{Request, WatchStart};
+use cutwater_plan::Constant;
+use cutwater_program::{ImageCounts, ProgramNode};
+use cutwater_protocol::Position;
+use cutwater_rows::{ChangesBuilder, Sign, Value};
+use cutwater_runtime::{Disk, Fatal, NodeId, simulated::World};
+use cutwater_topology::{Placement, ProgramId, Publisher, SourceId};
+use test_case::test_case;
+
+use crate::{
+    cluster::Cluster,
+    failures::tests::write,
+    random_network::{COLUMNS, Program, RandomNetwork, View},
+    restarts::{ask, first_event, rows},
+    scenario::fail_on_timeout,
+};
+
+const RETENTION: Duration = Duration::from_secs(2);
+const NEVER: Duration = Duration::from_secs(1_000_000);
+const PROGRAM: ProgramId = ProgramId(0);
+
+/// Two copies of a program that joins two links, and a query of what it has.
+struct Story {
+    cluster: Cluster,
+    copies: Vec<NodeId>,
+    links: std::cell::RefCell<BTreeSet<[String; 2]>>,
+    position: std::cell::Cell<u64>,
+}
+
+impl Story {
+    fn tell(audit: Duration, story: impl AsyncFnOnce(&Story)) {
+        let rules = format!(".decl l, e{COLUMNS} .input l .output e e(t, a, c) :- l(t, a, b), l(t, b, c).");
+        let programs = vec![Program { rules, workers: 1, inputs: vec![vec![(0, 0)]], runs_away: false }];
+        let views = vec![View { from: vec![(1, 0)], public: true }];
+        let spec = RandomNetwork { sources: 1, programs, views, has_images: true, ..RandomNetwork::default() };
+        let cluster = Cluster::new(World::new(0), spec, &Placement::default(), RETENTION);
+        let copies = cluster.layout.copies(Publisher::Program(PROGRAM));
+        cluster.images.audit.set(Some(audit));
+        copies.iter().for_each(|&copy| cluster.world().restart(copy));
+        let told = Story { cluster, copies, links: Default::default(), position: Default::default() };
+        told.cluster.block_on(async {
+            let text = ".decl answer(a: symbol, c: symbol) .output answer answer(a, c) :- v0(_, a, c).".into();
+            ask(&told.cluster, Request::register(&told.cluster.network, "ada".into(), "q".into(), text).unwrap()).await;
+            told.toggle("a", "b").await;
+            told.toggle("b", "c").await;
+            story(&told).await;
+        });
+    }
+
+    /// Inserts a link, or deletes it.
+    async fn toggle(&self, a: &str, b: &str) {
+        fail_on_timeout(&self.cluster, "the story does not go on");
+        let link = [a, b].map(str::to_owned);
+        let is_new = !self.links.borrow_mut().remove(&link) && self.links.borrow_mut().insert(link);
+        write(&self.cluster, if is_new { Sign::Insert } else { Sign::Delete }, &[["t", a, b]]).await;
+        self.position.update(|position| position + 1);
+    }
+
+    async fn check_answer(&self) {
+        let at_least = vec![(SourceId(0), Position(self.position.get()))];
+        let answer = rows(first_event(&self.cluster, "ada", WatchStart::Answer { at_least }).await.1);
+        let links = self.links.borrow();
+        let pairs =
+            links.iter().flat_map(|[a, b]| links.iter().filter(move |it| it[0] == *b).map(move |it| [a, &it[1]]));
+        let expected =
+            BTreeSet::from_iter(pairs.map(|pair| pair.map(|it| Constant::Symbol(it.as_str().into())).to_vec()));
+        assert_eq!(BTreeSet::from_iter(answer.into_iter().map(|(_, row)| row)), expected);
+    }
+
+    fn counts(&self, copy: NodeId) -> ImageCounts {
+        self.cluster.world().try_role::<ProgramNode>(copy).map(ProgramNode::image_counts).unwrap_or_default()
+    }
+
+    fn image_files(&self, copy: NodeId) -> Vec<String> {
+        let names = self.cluster.world().disk(copy).list().unwrap();
+        names.into_iter().filter(|name| name.starts_with("image.")).collect()
+    }
+
+    async fn until(&self, mut condition: impl FnMut() -> bool) {
+        fail_on_timeout(&self.cluster, "the story does not come to its point");
+        while !condition() {
+            self.cluster.sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    /// Has a copy count a link that no source has, and then write an image of that.
+    async fn corrupt(&self, copy: NodeId, link: [&str; 2]) {
+        let mut stray = ChangesBuilder::default();
+        stray.push_values(Sign::Insert, ["t", link[0], link[1]].map(Value::from));
+        let (stray, input) = (stray.finish(), self.cluster.network.programs[&PROGRAM].inputs[0].0);
+        let count =
+            || self.cluster.world().with(copy, |it: &mut ProgramNode, _| it.count_stray_rows(input, stray.clone()));
+        self.until(|| self.counts(copy).written > 0 && count()).await;
+        let written = self.counts(copy).written;
+        while self.counts(copy).written == written {
+            self.toggle("other", "rows").await;
+            self.cluster.sleep(Duration::from_millis(100)).await;
+        }
+        self.cluster.sleep(2 * RETENTION).await;
+    }
+
+    /// Restarts the standby as the only copy, so that subscribers get what it has.
+    fn leave_only_the_standby(&self) {
+        self.cluster.world().kill(self.copies[0]);
+        self.cluster.world().restart(self.copies[1]);
+    }
+
+    fn stops(&self) -> Vec<String> {
+        self.cluster.world().fatal_errors().iter().map(|(_, why)| why.clone()).collect()
+    }
+}
+
+#[test]
+fn after_a_kill_of_all_each_copy_goes_on_from_its_image_though_the_floor_has_passed_that() {
+    Story::tell(NEVER, async |story| {
+        story.until(|| story.copies.iter().all(|&copy| story.counts(copy).written > 0)).await;
+        for round in 0..6 {
+            story.toggle("c", &format!("d{}", round % 4)).await;
+            story.cluster.sleep(8 * RETENTION).await;
+            story.toggle("a", "b").await;
+            story.cluster.sleep(Duration::from_millis(300 * round)).await;
+            story.cluster.nodes().into_iter().for_each(|node| story.cluster.world().restart(node));
+            story.toggle("z", "b").await;
+            story.check_answer().await;
+            story.until(|| story.copies.iter().all(|&copy| story.counts(copy).restored == 1)).await;
+        }
+        assert_eq!(story.stops(), [""; 0]);
+    });
+}
+
+/// The power fails after one more operation on the disk each time, while the copy restores, follows its input and writes images.
+#[test_case(|_, _| {}; "alone")]
+#[test_case(|world, copy| world.disk(copy).corrupt(); "with a damaged file")]
+fn a_loss_of_power_at_any_step_costs_no_right_answer(also: fn(&World, NodeId)) {
+    Story::tell(NEVER, async |story| {
+        let copy = story.copies[1];
+        story.leave_only_the_standby();
+        for operations in 0..60 {
+            let deaths = story.cluster.world().deaths(copy);
+            story.cluster.world().disk(copy).lose_power_after(operations);
+            while story.cluster.world().deaths(copy) == deaths {
+                story.toggle("c", &format!("d{}", story.position.get() % 7)).await;
+                story.cluster.sleep(Duration::from_millis(150)).await;
+            }
+            story.cluster.world().kill(copy);
+            also(&story.cluster.world(), copy);
+            story.cluster.start(copy);
+            story.toggle("a", "b").await;
+            story.check_answer().await;
+            // The kernel writes all in the end.
+            if operations % 2 == 0 {
+                story.until(|| story.counts(copy).written + story.counts(copy).restored > 0).await;
+                let files = story.cluster.world().disk(copy).snapshot();
+                story.cluster.world().kill(copy);
+                story.cluster.world().disk(copy).roll_back(files);
+                story.cluster.start(copy);
+            }
+        }
+        super::check(&story.cluster.world());
+        let [_, (_, restored), (_, refused), _] = story.cluster.images.counts();
+        assert!(restored >= 20 && refused > 0, "{restored} images were restored, and {refused} refused");
+    });
+}
+
+#[test]
+fn a_corrupt_table_reaches_no_subscriber_through_an_image() {
+    Story::tell(NEVER, async |story| {
+        story.corrupt(story.copies[1], ["c", "stray"]).await;
+        story.leave_only_the_standby();
+        story.toggle("x", "c").await;
+        story.check_answer().await;
+        assert_eq!(story.stops(), [Fatal::WrongImage.to_string()]);
+    });
+}
+
+#[test]
+fn an_audit_heals_a_corruption_that_shows_in_no_output() {
+    Story::tell(Duration::from_secs(90), async |story| {
+        let standby = story.copies[1];
+        story.corrupt(standby, ["p", "stray"]).await;
+        assert_eq!(story.counts(standby).audits, 0, "the story no longer comes to its point");
+        for _ in 0..4 {
+            fail_on_timeout(&story.cluster, "the story does not go on");
+            story.cluster.sleep(Duration::from_secs(50)).await;
+            story.cluster.world().restart(standby);
+        }
+        story.leave_only_the_standby();
+        story.toggle("x", "p").await;
+        story.check_answer().await;
+        assert_eq!(story.stops(), [""; 0]);
+    });
+}
+
+#[test]
+fn an_audit_discards_a_stream_that_a_corrupt_table_has_spoilt() {
+    Story::tell(Duration::from_secs(50), async |story| {
+        story.corrupt(story.copies[1], ["p", "stray"]).await;
+        story.toggle("x", "p").await;
+        story.until(|| !story.stops().is_empty()).await;
+        assert_eq!(story.stops(), [Fatal::WrongStream.to_string()]);
+        story.leave_only_the_standby();
+        story
+            .cluster
+            .nodes()
+            .into_iter()
+            .filter(|&node| story.cluster.node(node).kind.shards().is_some())
+            .for_each(|evaluator| story.cluster.world().restart_empty(evaluator));
+        story.toggle("a", "b").await;
+        story.check_answer().await;
+    });
+}
+
+#[test]
+fn a_disk_that_is_short_of_room_costs_only_the_image() {
+    Story::tell(NEVER, async |story| {
+        let copy = story.copies[1];
+        story.leave_only_the_standby();
+        story.until(|| !story.image_files(copy).is_empty()).await;
+        story.cluster.world().disk(copy).limit_free_bytes(Some(100_000));
+        story.until(|| story.image_files(copy).is_empty()).await;
+        for _ in 0..20 {
+            story.toggle("a", "b").await;
+            story.check_answer().await;
+            story.cluster.sleep(Duration::from_millis(500)).await;
+        }
+        assert_eq!((story.image_files(copy), story.stops()), (Vec::new(), Vec::new()));
+        story.cluster.world().disk(copy).limit_free_bytes(None);
+        story.until(|| !story.image_files(copy).is_empty()).await;
+    });
+}
