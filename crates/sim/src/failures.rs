@@ -126,9 +126,9 @@ pub(crate) async fn outlast_a_failure(
     let has_crossed = |held: &Accumulated| mended.get().is_some_and(|it| held.event_header.vector.includes(it));
     let follow = async {
         is_open = is_open && subscriber.follow(&mut stream, Duration::MAX, has_crossed).await;
-        // A history at its quota may lose a diff before it has been sent.
-        while !is_open && (!is_healthy || cluster.spec.history.is_some()) {
-            let mut stream = subscriber.resume();
+        // A history at its quota may lose a diff before it has been sent. And a gateway may still be moved to a spare host.
+        while !is_open && (!is_healthy || cluster.spec.history.is_some() || stream.has_gateway_moved()) {
+            stream = subscriber.resume();
             is_open = subscriber.follow(&mut stream, Duration::MAX, has_crossed).await;
         }
     };

@@ -60,6 +60,12 @@ pub(crate) struct Stream<'a> {
     pieces: Vec<Piece>,
 }
 
+impl Stream<'_> {
+    pub(crate) fn has_gateway_moved(&self) -> bool {
+        self.exchange.has_gateway_moved()
+    }
+}
+
 impl<'a> Subscriber<'a> {
     pub(crate) fn new(cluster: &'a Cluster, rng: Rng, tenant: &'static str, index: usize) -> Self {
         let (queries, acknowledged) = (Rc::default(), Acknowledged::Nothing);

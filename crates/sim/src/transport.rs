@@ -13,7 +13,7 @@ use std::{
 
 use cutwater_api::ErrorCode;
 use cutwater_gateway::{Gateway, Reply, Request, RequestId, Token};
-use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, simulated::World};
 use cutwater_topology::{Catalog, Network, Reconfigure};
 use fastrand::Rng;
 
@@ -103,6 +103,12 @@ impl<'a> Exchange<'a> {
     pub(crate) fn open(cluster: &'a Cluster, rng: &mut Rng, request: Request) -> Self {
         let gateways = cluster.gateways();
         Self::at(cluster, gateways[rng.usize(..gateways.len())], request)
+    }
+
+    /// Whether the catalog has its gateway on another machine by now.
+    pub(crate) fn has_gateway_moved(&self) -> bool {
+        let (id, catalog) = (World::node(self.gateway), self.cluster.catalog());
+        catalog.layout.nodes.get(&id).is_some_and(|node| World::machine(id, node.incarnation) != self.gateway)
     }
 
     pub(crate) fn at(cluster: &'a Cluster, gateway: NodeId, request: Request) -> Self {
