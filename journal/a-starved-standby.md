@@ -30,5 +30,5 @@ A standby program still keeps its low priority. It was not seen to stay behind.
 `a_runaway_is_ended_and_stays_so_through_faults_while_a_large_query_goes_on` had timed out at a load of 200. Nothing was stuck: ten million rounds of one row each take 15 CPU seconds in a debug build, on one thread, with a flat profile.
 So it fails whenever that thread gets less than an eighth of a core, as it did on one shared core.
 
-Linux shares the CPU among sessions first. Each test in Python has its own, and so has its cluster, while all tests in Rust shared one. Now the cluster of each trial has its own too.
+Linux shares the CPU among sessions first. Each test in Python has its own, and so has its cluster, while all tests in Rust shared one. Now the cluster of each trial has its own too. That alone would have hidden the starved standby, which therefore has a simulated test of its own.
 A session for each whole test, in `scripts/isolated`, was tried: an interrupt then no longer reached the test.

@@ -188,6 +188,7 @@ class Run:
             # Where it cannot tell which query the quota ends, it must name all that do end, in one list or the other.
             doubted = undecided & set(own)
             lists_too_many = beyond and (rows(ended) <= quota or not (is_lowered or lost))
+            lists_too_many = lists_too_many or doubted and not waited & set(own)
             lists_too_few = lost - listed - doubted or is_lowered and rows(ended | beyond | doubted) > quota
             counted = set(own) - ended - (doubted - foretold.keys())
             if lists_too_many or lists_too_few or any(diffs.get(key) != foretold.get(key) for key in counted):
