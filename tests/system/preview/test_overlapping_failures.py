@@ -2,7 +2,7 @@
 
 import pytest
 from harness import Cluster, eventually
-from harness.steps import FAILING, await_failure, failure, numbers, preview, read
+from harness.steps import FAILING, await_failure, failure, numbers, preview, read, status
 
 NETWORK = """sources.s.schema = 's.dl'
 programs.p = { rules = 'p.dl', inputs.e = 's.e', memory = '8MiB' }
@@ -29,3 +29,21 @@ def test_a_query_has_waited_since_a_gap_that_has_ended():
         told = preview(cluster, {"p.dl": FAILING % -3})
         counts = {it["query"]: (it["inserts"], it["deletes"]) for it in told["queries"]}
         assert counts == {"one": (1, 1), "both": (2, 1)} and "undecided" not in told
+
+
+@pytest.mark.bug(761)
+def test_a_query_that_is_younger_than_a_gap_counts_whole_while_the_floor_passes_its_beginning():
+    """The registry and the program drop that cut at different times."""
+    with Cluster(FILES, "--retention", "2s") as cluster:
+        cluster.write("s", insert={"e": numbers(10)})
+        cluster.write("s", insert={"e": [[-1]]})
+        await_failure(cluster, 0)
+        cluster.register("t", "young", ".decl a(x: number) .output a a(x) :- vp(x).")
+        goal = status(cluster)["cut"] + 4
+
+        def is_right_and_past():
+            told = preview(cluster, {"p.dl": FAILING % -3})
+            assert [(it["query"], it["inserts"], it["deletes"]) for it in told["queries"]] == [("young", 10, 0)]
+            return status(cluster)["floor"] >= goal
+
+        eventually(is_right_and_past)

@@ -129,15 +129,17 @@ fn behind(query: &RegisteredQuery, network: &Network, outage: &Outage) -> BTreeS
     outage.behind(views.flat_map(|view| &view.from))
 }
 
-/// Takes out of a group those that are known to have been registered after its `last` cut. They have never had an answer.
+/// Takes out of a group those that were registered after its `last` cut. They have never had an answer.
+///
+/// `None` if the registry has dropped that cut. The views' rows there must then not be used, though their streams may still have them.
 pub(super) async fn take_unanswered(
     cluster: &Cluster,
     group: &mut Vec<RegisteredQuery>,
     last: Cut,
-) -> Result<Vec<RegisteredQuery>, Failure> {
+) -> Result<Option<Vec<RegisteredQuery>>, Failure> {
     let all = Wanted { output: Output { publisher: Publisher::Registry, relation: registry::QUERY }, having: None };
     let rows = match cluster.load_at([all], last).await {
-        Err(Failure::Gone | Failure::InGap) => return Ok(Vec::new()),
+        Err(Failure::Gone | Failure::InGap) => return Ok(None),
         rows => rows?,
     };
     let mut younger = BTreeSet::from_iter(group.iter().map(|query| query.known.id));
@@ -146,7 +148,7 @@ pub(super) async fn take_unanswered(
             younger.remove(&id);
         }
     }
-    Ok(group.extract_if(.., |query| younger.contains(&query.known.id)).collect())
+    Ok(Some(group.extract_if(.., |query| younger.contains(&query.known.id)).collect()))
 }
 
 /// The latest gap answers of these queries among some cuts. Where two gaps overlap, a query's is from before the first.

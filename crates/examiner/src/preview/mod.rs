@@ -93,9 +93,14 @@ async fn compare(
     let (mut waiting, mut resuming) = (Waiting { leaving, ..Waiting::default() }, Vec::new());
     for (last, mut group) in groups {
         let unanswered = gaps::take_unanswered(cluster, &mut group, last).await?;
+        let rows = match unanswered {
+            Some(_) => gaps::rows_at((cluster, catalog), &answers::views_of(&group), last).await?,
+            None => None,
+        };
+        let unanswered = unanswered.unwrap_or_default();
         waiting.answers.extend(unanswered.iter().map(|query| (query.known.id, Changes::default())));
         waiting.last_cuts.extend(group.iter().map(|query| (query.known.id, last)));
-        match gaps::rows_at((cluster, catalog), &answers::views_of(&group), last).await? {
+        match rows {
             Some(rows) => {
                 let known = (&mut waiting, &mut findings);
                 answers::recall((cluster, catalog), next, rows, &group, known);

@@ -46,7 +46,7 @@ impl TenantPreview<'_> {
     async fn suspended_after(&self, last: Cut, waiting: &Waiting, earlier: &mut Tenant) -> Option<Tenant> {
         let had_answer = |id| !waiting.answers.contains_key(id) || waiting.last_cuts.get(id) >= Some(&last);
         let mut queries = Vec::from_iter(self.queries.iter().filter(|it| had_answer(it.0)).map(|(_, &it)| it.clone()));
-        gaps::take_unanswered(self.cluster, &mut queries, last).await.ok()?;
+        gaps::take_unanswered(self.cluster, &mut queries, last).await.ok()??;
         let rows = gaps::rows_at((self.cluster, self.catalog), &views_of(&queries), last).await.ok()??;
         let (views, queries) = (Views::earlier(self.next, rows), Vec::from_iter(&queries));
         queries.first()?;
