@@ -235,7 +235,7 @@ class Cluster:
         return response
 
     def _has_shed_since(self, time: str) -> bool:
-        lines = (line for host in self.ups for line in self.log(host).splitlines())
+        lines = (line for host in list(self.ups) for line in self.log(host).splitlines())
         return any(line > time for line in lines if "slower than the other gateways; sending clients" in line)
 
     def once(self, *request: Any, **how: Any) -> Outcome:
