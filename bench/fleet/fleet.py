@@ -18,6 +18,7 @@ from cutwater import Client  # noqa: E402
 from harness.cluster import PORT, Cluster, Outcome  # noqa: E402
 from harness.waiting import wait_for  # noqa: E402
 
+__all__ = ["Cluster", "Fleet", "Traffic", "diamonds", "say"]
 START = time.monotonic()
 
 
@@ -124,7 +125,7 @@ class Fleet(Cluster):
 class Traffic:
     """For each source, a producer and a watch of the Python client. Each event's answer must be its position."""
 
-    def __init__(self, cluster: Fleet, sources: Iterable[int], pause: float = 0.1) -> None:
+    def __init__(self, cluster: Cluster, sources: Iterable[int], pause: float = 0.1) -> None:
         self.cluster, self.sources, self.pause, self.events = cluster, list(sources), pause, 0
         self.wrong: list[str] = []
         self.sent: dict[int, list[float]] = {i: [] for i in self.sources}

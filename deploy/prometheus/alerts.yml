@@ -80,7 +80,7 @@ groups:
         expr: max by (job) (cutwater_overloaded) == 1
         labels: { severity: critical }
         annotations:
-          summary: "Writes are refused, as a program cannot keep up"
+          summary: "Writes are throttled, as a program cannot keep up"
           description: "Add cores or hosts."
           runbook: "docs/operations.md#when-diffs-are-late"
 

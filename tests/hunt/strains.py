@@ -191,7 +191,11 @@ def overload():
         cluster.register("t", "q", ITEMS)
         subscriber, writer = Subscriber(cluster, "tenant:t", "q"), Counting(cluster, 0.03)
         with Loops(writer.write):
-            expect("H16", wait_for(lambda: counts["503 evaluation_lag"], 90), "no write is refused")
+            expect(
+                "H16",
+                wait_for(lambda: "\ncutwater_overloaded 1" in cluster.once("monitor", "GET", "/metrics")[1], 90),
+                "no write is throttled",
+            )
             with Loops(cluster.fault):
                 time.sleep(SECONDS)
         writer.judge(subscriber)

@@ -52,8 +52,11 @@ pub struct Status {
     /// Who keeps the floor from rising as it should, and so history from being dropped. Those that only wait for an
     /// input are left out, unless nobody else is to blame.
     pub floor_held_back_by: Vec<FloorHolder>,
-    /// Whether writes are refused because they come faster than they can be evaluated.
+    /// Whether some source's writes come faster than they can be evaluated.
     pub overloaded: bool,
+    /// The sources whose writes are delayed for that, or refused.
+    #[serde(default)]
+    pub throttled: Vec<String>,
     /// The sources that have been silent for longer than expected.
     pub stale: Vec<String>,
     /// Among how many shards the tenants are divided.

@@ -1,8 +1,8 @@
-//! What follows from the nodes' reports: how far the floor may rise, and whether writes must be refused.
+//! What follows from the nodes' reports: how far the floor may rise, and which copy of each unit is furthest.
 //!
 //! A *unit* is a program, one worker's partition of it, or a shard of tenants, with all its copies. It has come as far as its best copy.
 //!
-//! A program that is staged or has been replaced is no unit: it has no write refused, and holds the floor only while it lives.
+//! A program that is staged or has been replaced is no unit: it has no source throttled, and holds the floor only while it lives.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -12,13 +12,6 @@ use cutwater_topology::{Layout, NodeKind, ProgramId};
 
 /// A node is silent once its last report is this old.
 pub(super) const FRESH: Duration = Duration::from_secs(4);
-/// A copy is overloaded once it has come to a later cut so many times with more lag than ever since it last kept up,
-/// and its lag has reached `LAG_LIMIT`. One large cut, however long it takes, counts once. Only some of the lag need be
-/// its own: on a machine that is short of CPU, each hop adds a little, and often waits for the one before.
-const GROWING_REPORTS: u32 = 4;
-const LAG_LIMIT: Duration = Duration::from_secs(3);
-/// It stays so until its lag is down to this.
-const LAG_CLEARED: Duration = Duration::from_secs(1);
 /// For so long a node's report shows that it has moved, though the catalog here does not say so. A move may also have been undone.
 const MOVE_BELIEVED: Duration = Duration::from_secs(60);
 
@@ -27,38 +20,20 @@ pub(super) struct Health {
     /// The copies of the programs of other revisions than the present one, and the evaluators that are not in use.
     others: Vec<NodeId>,
     nodes: BTreeMap<NodeId, Option<LastReport>>,
-    /// When a node last reported as overloaded. Every cut asks for that, and should not look at all nodes.
-    overloaded: Option<Instant>,
 }
 
 pub(super) struct LastReport {
     pub(super) report: Report,
     pub(super) at: Instant,
     pub(super) lag: Duration,
-    trend: LagTrend,
     /// The latest incarnation that has reported, and when it last did.
     latest: (Incarnation, Instant),
 }
 
-/// How the lag of a copy has developed since it last kept up.
-#[derive(Clone, Copy, Default)]
-struct LagTrend {
-    /// The last cut that it was seen to come to, and when.
-    cut: Cut,
-    advanced: Option<Instant>,
-    /// The most lag with which it has come to a cut.
-    peak: Duration,
-    /// How often that peak has risen.
-    growing: u32,
-    /// Whether it has been seen behind an input.
-    is_own: bool,
-    overloaded: bool,
-}
-
 impl Health {
     pub(super) fn new(layout: &Layout) -> Self {
-        let (units, others, nodes, overloaded) = Default::default();
-        let mut health = Health { units, others, nodes, overloaded };
+        let (units, others, nodes) = Default::default();
+        let mut health = Health { units, others, nodes };
         health.reconfigure(layout, |_| false);
         health
     }
@@ -103,16 +78,7 @@ impl Health {
             return;
         }
         let latest = later.unwrap_or((report.incarnation, now));
-        let before = last.as_ref().map(|last| last.trend).unwrap_or_default();
-        let trend = match report.progress {
-            Some(progress) if lag > LAG_CLEARED => {
-                let is_own = before.is_own || report.waiting_for.is_none();
-                LagTrend { is_own, ..before }.after(now, progress.cut, lag)
-            }
-            _ => LagTrend::default(),
-        };
-        self.overloaded = trend.overloaded.then_some(now).or(self.overloaded);
-        *last = Some(LastReport { report, at: now, lag, trend, latest });
+        *last = Some(LastReport { report, at: now, lag, latest });
     }
 
     /// The last cut that every unit has reached, but not above `latest`. `None` if a unit has no fresh report of any.
@@ -161,11 +127,11 @@ impl Health {
         holders
     }
 
-    /// Whether the best copy of some unit is overloaded. One that is silent, or held up by a silent input, never is.
-    pub(super) fn is_lagging(&self, now: Instant) -> bool {
-        let best = |unit| self.live(now, unit).max_by_key(|last| last.report.progress.map(|progress| progress.cut));
-        self.overloaded.is_some_and(|at| now - at < FRESH)
-            && self.units.iter().any(|unit| best(unit).is_some_and(|last| last.is_overloaded(now)))
+    /// The live copy of each unit that has come furthest.
+    pub(super) fn best_copies(&self, now: Instant) -> impl Iterator<Item = NodeId> {
+        let cut =
+            move |node: &NodeId| Some((self.fresh(now, *node)?.report.progress.map(|progress| progress.cut), *node));
+        self.units.iter().filter_map(move |unit| Some(unit.iter().filter_map(cut).max()?.1))
     }
 
     /// A node's last report, and whether it is fresh.
@@ -195,24 +161,8 @@ impl Health {
 }
 
 impl LastReport {
-    fn is_overloaded(&self, now: Instant) -> bool {
-        let advances = self.trend.advanced.is_some_and(|advanced| now - advanced < FRESH);
-        self.trend.overloaded && (advances || self.report.waiting_for.is_none())
-    }
-
     fn needs(&self, epoch: Epoch) -> Option<Cut> {
         self.report.progress.filter(|progress| progress.epoch == epoch).map(|progress| progress.needs)
-    }
-}
-
-impl LagTrend {
-    fn after(self, now: Instant, cut: Cut, lag: Duration) -> LagTrend {
-        if cut == self.cut {
-            return self;
-        }
-        let growing = self.growing + u32::from(lag > self.peak);
-        let overloaded = self.overloaded || self.is_own && growing > GROWING_REPORTS && lag >= LAG_LIMIT;
-        LagTrend { cut, advanced: Some(now), peak: lag.max(self.peak), growing, overloaded, ..self }
     }
 }
 
@@ -220,7 +170,7 @@ impl LagTrend {
 mod tests {
     use cutwater_protocol::report::Progress;
     use cutwater_rows::Partition;
-    use cutwater_topology::{Node, Publisher};
+    use cutwater_topology::Node;
 
     use super::*;
     use crate::floor::Floor;
@@ -315,27 +265,13 @@ mod tests {
     }
 
     #[test]
-    fn one_overloaded_copy_refuses_no_write_while_the_other_keeps_up() {
-        let (mut health, mut now) = (two_copies(), Instant::START);
-        for second in 1..20 {
-            now = now + Duration::from_secs(1);
-            health.on_report(now, NodeId(0), at(second), Duration::from_secs(second));
-            if second < 10 {
-                health.on_report(now, NodeId(1), at(2 * second), Duration::ZERO);
-                assert!(!health.is_lagging(now));
-            }
-        }
-        assert!(health.is_lagging(now));
-    }
-
-    #[test]
     fn a_staged_version_has_no_write_refused_and_holds_the_floor_only_while_it_lives() {
         let (mut health, mut now) = (Health::new(&layout_with(1)), Instant::START);
         health.reconfigure(&layout_with(1), |_| true);
         for second in 1..20 {
             now = now + Duration::from_secs(1);
             health.on_report(now, NodeId(0), at(second), Duration::from_secs(second));
-            assert!(!health.is_lagging(now));
+            assert_eq!(health.best_copies(now).count(), 0);
         }
         assert!(!health.allows(now, EPOCH, Cut(50)) && health.allows(now + FRESH, EPOCH, Cut(50)));
     }
@@ -351,29 +287,5 @@ mod tests {
             assert_eq!(holders(now), Vec::from_iter(holds.then_some(NodeId(0))));
             assert_eq!(holders(now + FRESH), []);
         }
-    }
-
-    /// Whether writes are refused after a copy has told of these cuts and lags, waiting but at cut 3.
-    fn refuses_after(reports: impl IntoIterator<Item = (u64, u64)>) -> bool {
-        let (mut health, mut now) = (two_copies(), Instant::START);
-        for (cut, lag) in reports {
-            now = now + Duration::from_secs(1);
-            let report = Report { waiting_for: (cut != 3).then_some(Publisher::Program(ProgramId(1))), ..at(cut) };
-            health.on_report(now, NodeId(0), report, Duration::from_secs(lag));
-        }
-        health.is_lagging(now)
-    }
-
-    #[test]
-    fn lag_that_grows_unevenly_and_hop_by_hop_refuses_writes_until_an_input_stops() {
-        let growing = || (1..).zip([2, 3, 2, 4, 3, 5, 4, 6]);
-        assert!(refuses_after(growing()));
-        assert!(!refuses_after(growing().chain((7..12).map(|lag| (8, lag)))));
-    }
-
-    #[test]
-    fn catching_up_after_an_input_has_stopped_refuses_no_write() {
-        let stopped = (2..30).map(|lag| (1, lag));
-        assert!(!refuses_after(stopped.chain((2..).zip([30, 25, 26, 20, 21, 15, 16, 10, 11]))));
     }
 }

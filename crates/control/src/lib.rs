@@ -3,7 +3,7 @@
 //! | module | what it decides | how that takes effect |
 //! |---|---|---|
 //! | `floor`, `ages` | when history may be dropped | in a cut |
-//! | `health` | when writes are refused for overload | in a cut |
+//! | `overload` | which sources are throttled, and to what rate | in a message to their servers |
 //! | `gaps`, `ulimits`, `predecessors` | where a failed program's gap begins and ends | in a cut |
 //! | `hosts`, `moves` | which nodes move, and where to | in a catalog |
 //! | `rollout`, `declarations`, `fences` | when a staged revision comes into force | in a catalog |
@@ -20,6 +20,7 @@ mod gaps;
 mod health;
 mod hosts;
 mod moves;
+mod overload;
 mod predecessors;
 mod probes;
 mod retention;
@@ -33,20 +34,21 @@ use cutwater_log_client::Client;
 use cutwater_protocol::{
     Cut, Epoch,
     catalog::{HostReport, ProbeResult},
-    log::{Reply, Status},
+    log::{Reply, Status, Throttles},
     report::{FloorHold, Progress, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
 use cutwater_sequencer::{Begins, Cuts, Phase, Sequencer, Signals};
 use cutwater_topology::{Catalog, Node, NodeKind, Publisher};
 
-pub use self::floor::FLOOR_STEPS;
+pub use self::{floor::FLOOR_STEPS, overload::Standing};
 use self::{
     floor::Floor,
     gaps::GapKeeper,
     health::Health,
     hosts::{LogDisk, Seen},
     moves::Mover,
+    overload::Overloads,
     probes::Probes,
     rollout::Rollout,
 };
@@ -61,6 +63,7 @@ pub struct Controller {
     /// The open links on which log servers have reported.
     log_links: BTreeSet<Link>,
     health: Health,
+    overloads: Overloads,
     probes: Probes,
     /// `None` until the first cut.
     floor: Option<Floor>,
@@ -77,6 +80,7 @@ impl Controller {
             retention,
             log_links: BTreeSet::new(),
             health: Health::new(&catalog.layout),
+            overloads: Overloads::default(),
             probes: Probes::default(),
             floor: None,
             gaps: GapKeeper::new(io.now()),
@@ -90,6 +94,7 @@ impl Controller {
         let is_of_another_revision =
             |program| !catalog.network().programs.contains_key(&program) && catalog.program(program).is_some();
         self.health.reconfigure(&catalog.layout, is_of_another_revision);
+        self.overloads.reconfigure(catalog);
         self.rollout.reconfigure(catalog.clone());
         self.retention = catalog.retention.unwrap_or(self.retention);
         self.floor.iter_mut().for_each(|floor| floor.set_retention(self.retention));
@@ -106,8 +111,15 @@ impl Controller {
         self.rollout.catalog.layout.nodes.get(&node).is_some_and(|node| report.incarnation < node.incarnation)
     }
 
-    /// Takes any other report. `lag_at` says how far behind a node with some progress is.
-    pub fn on_report(&mut self, now: Instant, link: Link, report: Report, lag_at: impl Fn(Progress) -> Duration) {
+    /// Takes any other report. `lag_at` says how far behind a node with some progress is, and `standing` what that is in positions.
+    pub fn on_report(
+        &mut self,
+        now: Instant,
+        link: Link,
+        report: Report,
+        lag_at: impl Fn(Progress) -> Duration,
+        standing: impl FnOnce(Cut) -> Option<Standing>,
+    ) {
         let (node, Report { incarnation, progress, .. }) = (link.peer, &report);
         self.note_holds(now, node, &report);
         self.probes.on_report(link, &report);
@@ -133,6 +145,7 @@ impl Controller {
         if let Some(Node { host, .. }) = catalog.layout.nodes.get(&node).filter(|it| it.incarnation == *incarnation) {
             self.rollout.builds.on_node(now, host, &report.build);
         }
+        self.overloads.on_report((now, catalog), (node, &report), lag, standing);
         self.health.on_report(now, node, report, lag);
         self.gaps.on_report(now, link, catalog, &self.health);
     }
@@ -209,7 +222,7 @@ impl Controller {
         sequencer: &Sequencer,
         lag_at: impl Fn(Progress) -> Duration,
     ) -> Reply {
-        let &Cuts { epoch: Some(epoch), cut, time, floor, lagging, .. } = cuts else { return Reply::Unknown };
+        let &Cuts { epoch: Some(epoch), cut, time, floor, .. } = cuts else { return Reply::Unknown };
         let failures = cuts.failures().map(|(program, failure)| (program, failure.clone())).collect();
         let mut tenant_failures = std::collections::BTreeMap::<_, Vec<_>>::new();
         for (&program, tenants) in &cuts.failed_tenants {
@@ -237,7 +250,7 @@ impl Controller {
             floor,
             floor_holders,
             seal_is_overdue,
-            lagging,
+            throttles: self.throttles(now),
             stale: cuts.stale().collect(),
             failures,
             tenant_failures,
@@ -279,6 +292,11 @@ impl Controller {
         self.gaps.owes_notices()
     }
 
+    /// The sources that are to be slowed, as they feed a unit that is overloaded.
+    pub fn throttles(&self, now: Instant) -> Throttles {
+        self.overloads.throttles(now, &self.rollout.catalog, &self.health)
+    }
+
     /// Whether a gap is to begin or to end.
     pub fn has_verdict(&self) -> bool {
         self.gaps.has_verdict()
@@ -292,8 +310,7 @@ impl Controller {
     /// What the cut after these is to carry.
     pub fn signals(&mut self, now: Instant, cuts: &Cuts) -> Signals<impl FnOnce(&mut dyn Io) -> Begins> {
         let floor = self.next_floor(now, cuts);
-        let lagging = self.health.is_lagging(now);
-        Signals { floor, lagging, take_verdict: |io: &mut dyn Io| self.gaps.take_verdict(io) }
+        Signals { floor, take_verdict: |io: &mut dyn Io| self.gaps.take_verdict(io) }
     }
 
     fn advance_floor(&mut self, io: &mut dyn Io, epoch: Epoch, cuts: &Cuts, leads: bool) {

@@ -86,7 +86,7 @@ function stateOf(kind, nodes, heldBackBy) {
   return down ? "degraded" : "healthy";
 }
 
-function summary({ nodes: all, overloaded, stale }, parts) {
+function summary({ nodes: all, throttled, stale }, parts) {
   const nodes = all.filter(({ version }) => !version);
   const names = (some) =>
     listed(
@@ -95,7 +95,7 @@ function summary({ nodes: all, overloaded, stale }, parts) {
     );
   const late = parts.filter((part) => part.kind === "view" && isLate(part));
   const unhealthy = nodes.filter(({ state }) => state === "stalled");
-  if (overloaded) return ["stalled", "Writes are being refused, as they come faster than the programs can follow"];
+  if (throttled.length) return ["stalled", `Writes to ${throttled.join(", ")} are throttled, as they come faster than they can be evaluated`];
   const failed = parts.filter(({ failure }) => failure);
   if (failed.length > 1) return ["stalled", `${failed.length} programs have failed: ${names(failed)}`];
   if (failed.length) return ["stalled", `The program ${names(failed)} ${describeFailure(failed[0].failure)}`];

@@ -1,8 +1,8 @@
 //! The cuts, as a node that follows the cut log knows them: each cut's time and positions, from the floor on.
 //!
-//! The cut log's stream has seven relations. `time(milliseconds)` has one row, and `head(slot, position, mark, term, index)` one
-//! for each log that has an entry in the cut. A cut replaces the rows that have moved. `lagging()` has its row while log
-//! servers are to refuse writes. `cause(source, meta)` has one at the cut of a transaction that is `alone`, and `stale(source)`
+//! The cut log's stream has six relations. `time(milliseconds)` has one row, and `head(slot, position, mark, term, index)` one
+//! for each log that has an entry in the cut. A cut replaces the rows that have moved.
+//! `cause(source, meta)` has one at the cut of a transaction that is `alone`, and `stale(source)`
 //! one for each source that is. `catalog(version)` names the catalog that a gateway needs to serve the cut, unless any will do.
 //! The other is [the clock](cutwater_topology::Output::CLOCK).
 //!
@@ -24,8 +24,6 @@ use serde::{Deserialize, Serialize};
 pub const TIME: usize = 0;
 /// That of `head`.
 pub const HEAD: usize = 1;
-/// That of `lagging`.
-pub const LAGGING: usize = 2;
 /// That of `cause`. Its `meta` is empty if there is none.
 pub const CAUSE: usize = 3;
 /// That of `stale`.
@@ -88,6 +86,14 @@ impl CutVector {
 
     fn at(&self, slot: usize) -> (Position, Mark) {
         self.positions.get(slot).copied().unwrap_or_default()
+    }
+}
+
+/// The vector with these positions of the sources, and nothing else.
+impl FromIterator<Position> for CutVector {
+    fn from_iter<I: IntoIterator<Item = Position>>(sources: I) -> Self {
+        let positions = [Position(0)].into_iter().chain(sources).map(|position| (position, Mark::NONE)).collect();
+        CutVector { positions, ..CutVector::default() }
     }
 }
 

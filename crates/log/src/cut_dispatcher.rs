@@ -6,9 +6,10 @@
 
 use std::{io, sync::Arc, time::Duration};
 
+use cutwater_control::Standing;
 use cutwater_log_client::{
     CutFollower, CutVector,
-    cut_follower::{HEAD, LAGGING, TIME, numbers, slot},
+    cut_follower::{HEAD, TIME, numbers, slot},
 };
 use cutwater_protocol::{Cut, SeenCut, report::Progress};
 use cutwater_rows::Sign;
@@ -33,14 +34,13 @@ pub(crate) struct CutDispatcher {
     links: Vec<Link>,
     /// By slot, at the latest cut. Empty until the first cut has come.
     heads: Vec<Head>,
-    lagging: bool,
     /// The last cut that ends a batch.
     pub(crate) batch_end: Cut,
 }
 
 impl CutDispatcher {
     pub(crate) fn new(layout: Arc<Layout>, me: NodeId) -> Self {
-        let cut_follower = CutFollower::of(&[TIME, HEAD, LAGGING], &layout, me);
+        let cut_follower = CutFollower::of(&[TIME, HEAD], &layout, me);
         CutDispatcher {
             layout,
             me,
@@ -48,7 +48,6 @@ impl CutDispatcher {
             clock: CutClock::new(),
             links: Vec::new(),
             heads: Vec::new(),
-            lagging: false,
             batch_end: Cut(0),
         }
     }
@@ -71,9 +70,11 @@ impl CutDispatcher {
         self.seen().is_some_and(|latest| seen.is_undone_by(latest, self.cut_follower.lineage()))
     }
 
-    /// Whether the latest cut says to refuse writes.
-    pub(crate) fn is_lagging(&self) -> bool {
-        self.lagging
+    /// That of a node which has come to a cut, unless that is below the floor.
+    pub(crate) fn standing(&self, cut: Cut) -> Option<Standing> {
+        let latest = self.cut_follower.latest()?;
+        let at = |cut: Cut| self.cut_follower.at(cut.min(latest));
+        Some(Standing { reached: at(cut)?, in_hand: at(cut.min(latest).next())?, latest: at(latest)? })
     }
 
     /// How much older than the latest cut the first is that a node has yet to reach.
@@ -114,7 +115,7 @@ impl CutDispatcher {
     pub(crate) fn poll(&mut self, io: &mut dyn Io, replicas: &mut [Replica]) -> io::Result<Instant> {
         let (before, disk, now) = (self.cut_follower.latest(), io.disk(), io.now());
         let mut time = self.latest().map_or(0, |latest| latest.time);
-        let CutDispatcher { cut_follower, clock, heads, lagging, batch_end, .. } = self;
+        let CutDispatcher { cut_follower, clock, heads, batch_end, .. } = self;
         let deadline = cut_follower.poll_with(io, |epoch, delta| {
             let (is_first, period) = (heads.is_empty(), time / BATCH_MILLISECONDS);
             grow(heads, replicas.last().filter(|last| last.log != Publisher::Cuts).map_or(0, |last| slot(last.log)));
@@ -122,7 +123,6 @@ impl CutDispatcher {
                 for (sign, row) in changes.iter() {
                     match (*relation, sign) {
                         (TIME, Sign::Insert) => [time] = numbers(row),
-                        (LAGGING, _) => *lagging = sign == Sign::Insert,
                         (HEAD, Sign::Insert) => {
                             let (slot, head) = head_of(row);
                             grow(heads, slot);

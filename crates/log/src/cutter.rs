@@ -35,7 +35,13 @@ impl Cutter {
     pub(crate) fn on_report(&mut self, now: Instant, link: Link, report: Report, dispatcher: &CutDispatcher) {
         if !self.controller.is_outdated(link.peer, &report) {
             self.sequencer.on_report(now, link.peer, &report);
-            self.controller.on_report(now, link, report, |progress| dispatcher.lag(progress));
+            self.controller.on_report(
+                now,
+                link,
+                report,
+                |progress| dispatcher.lag(progress),
+                |cut| dispatcher.standing(cut),
+            );
         }
     }
 

@@ -7,6 +7,7 @@
 mod clients;
 mod peers;
 mod resting;
+mod throttles;
 pub(crate) mod waiting;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -23,7 +24,7 @@ use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, d
 use cutwater_stream::{Outlet, RelayClient};
 use cutwater_topology::{Catalog, Layout, Publisher, Reconfigure};
 
-use self::{resting::Resting, waiting::Announcer};
+use self::{resting::Resting, throttles::LatestThrottles, waiting::Announcer};
 use crate::{
     admission::{DiskAdmission, Reserve},
     consensus::{
@@ -119,6 +120,7 @@ pub struct LogServer {
     /// The latest that must end for a repair of its replicas' rows.
     outdated_epoch: Option<Epoch>,
     head_notifier: HeadNotifier,
+    throttles: LatestThrottles,
     slow_peers: SlowPeers,
     gateways: GatewayList,
     supervisors: Supervisors,
@@ -192,6 +194,7 @@ impl LogServer {
             cuts_before_11: None,
             outdated_epoch: None,
             head_notifier: HeadNotifier::new(&layout),
+            throttles: LatestThrottles::default(),
             outlet,
             relays: RelayClient::default(),
             cutter: has_cut_log.then(|| Cutter::new(io, &catalog, &settings)),
@@ -276,6 +279,7 @@ impl LogServer {
         self.announce_waiting(io);
         self.follow_peers(io.now())?;
         self.compare_rows(io)?;
+        self.review_throttles(io.now());
         let server_is_caught_up =
             !self.replicas.iter().any(|it| it.group.is_catching_up() || it.is_replaying() || it.is_in_doubt());
         let disk_is_slow = self.wal.is_slow(io.now());

@@ -1,6 +1,6 @@
 //! What every node tells the cut log, on a link of `Service::Report`.
 //!
-//! The floor, the pace, the refusal of writes under overload and the cluster's status all follow from these reports.
+//! The floor, the pace, the throttling of writes under overload and the cluster's status all follow from these reports.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -163,6 +163,8 @@ pub struct SourceReport {
     pub rows: u64,
     /// The size of its snapshot and its history, on one replica's disk.
     pub stored_bytes: u64,
+    /// The mean size of its recent transactions.
+    pub transaction_bytes: u64,
     /// Some of the producers that hold it out of the cuts, with a `continued` write.
     pub holders: Vec<String>,
 }

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use cutwater_log_client::cut_follower::{CATALOG, CAUSE, HEAD, LAGGING, STALE, TIME, numbers};
+use cutwater_log_client::cut_follower::{CATALOG, CAUSE, HEAD, STALE, TIME, numbers};
 use cutwater_plan::clock;
 use cutwater_protocol::{
     Attempt, BranchId, Cause, Cut, EntryId, Epoch, Gaps, Head, Lineage, Mark, Position, StreamGaps,
@@ -29,7 +29,7 @@ pub struct CutEntry {
     pub heads: Vec<(usize, Head)>,
     /// A floor at which the registry has settled.
     pub floor: Cut,
-    /// Whether writes are to be refused for overload.
+    /// Up to format 11, whether all writes were to be refused. It has no effect, and keeps its place.
     pub lagging: bool,
     /// What is expected of the sources from now on, if that has changed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -118,7 +118,7 @@ pub struct Cuts {
     pub heads: Vec<Head>,
     /// The cut below which history may be dropped.
     pub floor: Cut,
-    /// Whether writes are to be refused for overload.
+    /// As in its entry.
     pub lagging: bool,
     /// The branches of its epoch.
     pub lineage: Lineage,
@@ -356,9 +356,6 @@ impl Cuts {
             emit(effects, TIME, sign, [self.time]);
         }
         self.stale().for_each(|source| emit(effects, STALE, sign, [source.0 as u64]));
-        if self.lagging {
-            emit(effects, LAGGING, sign, []);
-        }
         if let Some(Cause { source, meta }) = &self.cause {
             let row = Row::encode([Value::Number(source.0 as i64), meta.as_deref().unwrap_or_default().into()]);
             effects.push(CAUSE, sign, Row::from_bytes(&row));

@@ -2,7 +2,7 @@
 //!
 //! Logs accept writes independently, and one more replicated log orders them afterwards by recording vectors of their
 //! lengths. Those are the cuts of Scalog's ordering layer (Ding et al., 2020). Here a cut orders nothing within itself,
-//! and also carries what `cutwater-control` has decided: the floor, the signal for backpressure, and the gaps of failed programs.
+//! and also carries what `cutwater-control` has decided: the floor, and the gaps of failed programs.
 //!
 //! It runs beside all three replicas of the cut log, so that a new leader starts with all that the old one knew. Only
 //! committed entries are ever observed. Several cuts may be in flight, so replicas that are far apart make them no fewer.
@@ -53,8 +53,6 @@ pub enum Phase {
 pub struct Signals<F> {
     /// The floor that it may publish.
     pub floor: Cut,
-    /// Whether writes are to be refused for overload.
-    pub lagging: bool,
     /// Takes the beginning or the end of a gap, if there is one. It is not called for a cut that begins something else.
     pub take_verdict: F,
 }
@@ -80,8 +78,6 @@ pub struct Sequencer {
     proposed_heads: Vec<Head>,
     proposed_time: u64,
     proposed_catalog: u64,
-    /// What the last of them said of overload.
-    is_lagging: bool,
     /// Whether the last ordinary one took a tenant back.
     follows_return: bool,
     /// The indexes of the last few ordinary cuts of that term.
@@ -106,7 +102,6 @@ impl Sequencer {
             proposed_heads: Vec::new(),
             proposed_time: 0,
             proposed_catalog: 0,
-            is_lagging: false,
             follows_return: false,
             ordinary: VecDeque::new(),
             stops: Stops::default(),
@@ -208,7 +203,7 @@ impl Sequencer {
         io: &mut dyn Io,
         cuts: &Cuts,
         term: u64,
-        Signals { floor, lagging, take_verdict }: Signals<impl FnOnce(&mut dyn Io) -> Begins>,
+        Signals { floor, take_verdict }: Signals<impl FnOnce(&mut dyn Io) -> Begins>,
     ) -> CutEntry {
         let has_branch = cuts.has_branch_of(term);
         assert!(has_branch || self.in_flight(cuts, term) == 0, "an epoch or a term begins once");
@@ -235,7 +230,7 @@ impl Sequencer {
             time,
             heads,
             floor,
-            lagging,
+            lagging: false,
             expectations: self
                 .silence
                 .change(&cuts.expectations)
@@ -276,7 +271,7 @@ impl Sequencer {
                 return self.stops.due();
             }
             let time = self.clocks.time(io.now(), own_clock(io));
-            let mut entry = CutEntry { time, lagging: self.is_lagging, ..CutEntry::default() };
+            let mut entry = CutEntry { time, ..CutEntry::default() };
             // Rules may read the time in seconds, so a new second gets a cut of its own before one that names a cause.
             if note.is_none() || entry.time / 1000 <= cuts.time.max(self.proposed_time) / 1000 {
                 if let Some(note) = note {
@@ -303,7 +298,7 @@ impl Sequencer {
         if let Begins::Catalog(version) = entry.begins {
             self.proposed_catalog = version;
         }
-        (self.proposed_time, self.is_lagging) = (self.proposed_time.max(entry.time), entry.lagging);
+        self.proposed_time = self.proposed_time.max(entry.time);
         self.proposed_heads.resize(self.observed.len(), Head::default());
         entry.heads.iter().for_each(|&(slot, head)| self.proposed_heads[slot] = head);
     }

@@ -1,4 +1,4 @@
-"""Writes are refused once a program is 3 s behind and losing ground, also if it is a recursion on workers."""
+"""Writes are throttled once a program is 2 s behind and losing ground, also if it is a recursion on workers."""
 
 import threading
 import time
@@ -24,7 +24,10 @@ def cluster_with(rules):
 
 
 def assert_a_write_is_refused(cluster, first, seconds):
-    """Up to four writes are in flight. One at a time, a slow disk would let the program keep up with them."""
+    """Up to four writes are in flight. One at a time, a slow disk would let the program keep up with them.
+
+    Those are only delayed. So once the source is throttled, they no longer wait for one another.
+    """
 
     def write(n):
         code, answer = cluster.once("source:s", "POST", "/v1/sources/s/transactions", {"insert": {"n": [[n]]}})
@@ -34,6 +37,8 @@ def assert_a_write_is_refused(cluster, first, seconds):
 
     deadline, is_refused, in_flight = time.monotonic() + seconds, threading.Event(), threading.Semaphore(4)
     for n in count(first):
+        if n % 10 == 0 and status(cluster)["throttled"] == ["s"]:
+            in_flight.release(20)
         in_flight.acquire()
         threading.Thread(target=write, args=[n], daemon=True).start()
         if is_refused.wait(0.02):

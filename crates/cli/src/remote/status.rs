@@ -55,7 +55,7 @@ impl Status {
             cut,
             time,
             floor_held_back_by,
-            overloaded,
+            throttled,
             nodes,
             sources,
             programs,
@@ -123,8 +123,12 @@ impl Status {
             let holders: Vec<_> = floor_held_back_by.iter().map(describe_holder).collect();
             writeln!(out, "the floor is held back by {}", some_of(&holders))?;
         }
-        if overloaded {
-            writeln!(out, "writes are being refused, as they come faster than the programs can follow")?;
+        if !throttled.is_empty() {
+            writeln!(
+                out,
+                "writes to {} are throttled, as they come faster than they can be evaluated",
+                some_of(&throttled)
+            )?;
         }
         Ok(())
     }

@@ -19,7 +19,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cutwater_protocol::{ConfirmedWrite, EntryId, Epoch, Offer};
+use cutwater_protocol::{ConfirmedWrite, EntryId, Epoch, Offer, log::Throttles};
 use cutwater_runtime::{
     Address, AddressBook, Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service, decode, decode_next,
     encode_into,
@@ -78,6 +78,8 @@ pub(crate) enum Envelope {
     Claim(Publisher, crate::replica::Claim),
     /// To the cut log's servers: a write that the sender is about to confirm.
     Confirmed(ConfirmedWrite),
+    /// From the cut log's leader to all.
+    Throttles(Throttles),
 }
 
 /// From one replica of a log to another.

@@ -25,9 +25,10 @@ mod replay;
 mod requests;
 mod reserve;
 mod stops;
+mod throttle;
 mod turns;
 
-use std::io;
+use std::{io, time::Duration};
 
 pub(crate) use boundaries::CutBoundaries;
 pub(crate) use comparison::Claim;
@@ -37,7 +38,7 @@ use cutwater_protocol::{
     log::{Command, Hold, Overload, Reply, Request, batch, subscriptions::SubscriptionCommand},
     report::SourceReport,
 };
-use cutwater_runtime::{Fatal, Io, Job};
+use cutwater_runtime::{Fatal, Instant, Io, Job};
 use cutwater_stream::Outlet;
 use cutwater_topology::{Catalog, CatalogStamp, Publisher, SourceId};
 pub(crate) use repairs::{CutsBefore11, await_repairs, examine};
@@ -214,7 +215,8 @@ impl Replica {
         let (Publisher::Source(source), Some(_)) = (self.log, self.serving_term()) else { return None };
         let (position, stored_bytes) = (self.head().position, self.group.store().bytes());
         let holders = self.holds.holders().take(HOLDERS_REPORTED).cloned().collect();
-        Some((source, SourceReport { position, rows: self.rows, stored_bytes, holders }))
+        let transaction_bytes = self.requests.transaction_bytes;
+        Some((source, SourceReport { position, rows: self.rows, stored_bytes, transaction_bytes, holders }))
     }
 
     /// The size of the requests that it has yet to answer.
@@ -239,6 +241,13 @@ impl Replica {
     ) {
         match request {
             Request::Write { batch, .. } => {
+                // A retry adds nothing to what has to be evaluated.
+                let not_before = if self.has_used_seq(&batch) {
+                    Some(io.now())
+                } else {
+                    self.requests.schedule(io.now(), batch.count(), batch.size())
+                };
+                let Some(not_before) = not_before else { return reply_to.reply(io, Reply::Overloaded(Overload::Lag)) };
                 let (table, widths, turn) = (batch.table(), batch.widths().clone(), turns::Turn::of(&batch));
                 let (is_pipelined, place) = (turn.is_some(), batch.pipelined());
                 let (mut header, entry) = batch.into_parts();
@@ -250,7 +259,7 @@ impl Replica {
                         io,
                         reply_to,
                         entry,
-                        Needs { follows: header.follows, follows_timeout, table, widths, turn },
+                        Needs { follows: header.follows, follows_timeout, table, widths, turn, not_before },
                         latest,
                     );
                 }
@@ -289,12 +298,17 @@ impl Replica {
         }
     }
 
-    /// Looks again at the writes that wait for the positions that they follow, for their relations or for their turns.
+    /// Looks again at the writes that wait for the positions that they follow, for their relations, their turns or their times.
     pub(crate) fn check_follows(&mut self, io: &mut dyn Io, latest: Option<&CutVector>) {
         if let ApplierSlot::Local(applier) = &self.applier {
             self.requests.review_turns(&applier.state.machine);
         }
         self.requests.check_follows(io, latest);
+    }
+
+    /// Leaves so long between its transactions from now on, if it leads.
+    pub(crate) fn throttle(&mut self, now: Instant, interval: Option<Duration>) {
+        self.requests.throttle.set(now, interval);
     }
 
     /// Proposes the requests that are ready.

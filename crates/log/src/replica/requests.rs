@@ -1,6 +1,6 @@
 //! The requests that a leader has accepted and not yet answered.
 //!
-//! A write waits for the positions that it follows, for its relations to be declared and for its [turn](super::turns). It is proposed, and is answered when its entry is applied. A read is
+//! A write waits for the positions that it follows, for its relations to be declared, for its [turn](super::turns) and for its [time](super::throttle). It is proposed, and is answered when its entry is applied. A read is
 //! linearizable by ReadIndex (Ongaro's dissertation, §6.4): it waits until a majority has confirmed that this replica
 //! still leads, and all that was then committed has been applied. A request is refused with [`Notice::Deposed`] only
 //! when it is certain never to take effect.
@@ -21,6 +21,7 @@ use cutwater_topology::{CatalogStamp, SourceId, TableDigest};
 
 use super::{
     declared::Declared,
+    throttle::Throttle,
     turns::{Turn, Turns},
 };
 use crate::{
@@ -36,6 +37,8 @@ const REQUEST_BYTES: usize = 512;
 const DECLARATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// No slice is proposed while so many entries are uncommitted. That is the most that another log's entry waits behind.
 const SLICES_IN_FLIGHT: u64 = 16;
+/// About so many transactions make up the mean size.
+const SIZES_AVERAGED: u64 = 32;
 
 /// Where a reply goes.
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +68,9 @@ pub(super) struct Requests {
     /// Those of a pipeline are in its order.
     waiting: Vec<WaitingWrite>,
     turns: Turns,
+    pub(super) throttle: Throttle,
+    /// The mean size of its recent transactions.
+    pub(super) transaction_bytes: u64,
     queued: Vec<(ReplyTo, Bytes)>,
     /// How many slices of the first of those have been proposed.
     sliced: usize,
@@ -94,6 +100,7 @@ pub(super) struct Needs {
     pub(super) table: TableDigest,
     pub(super) widths: std::collections::BTreeMap<usize, usize>,
     pub(super) turn: Option<Turn>,
+    pub(super) not_before: Instant,
 }
 
 impl Needs {
@@ -122,6 +129,14 @@ impl Requests {
         waiting.chain(self.queued.iter().map(|it| it.0)).chain(self.proposed.values().map(|it| it.0))
     }
 
+    /// When a write of so many transactions and bytes may be proposed, unless it is to be refused.
+    pub(super) fn schedule(&mut self, now: Instant, transactions: usize, bytes: usize) -> Option<Instant> {
+        let at = self.throttle.schedule(now, transactions)?;
+        let kept = SIZES_AVERAGED.saturating_sub(transactions as u64) * u64::from(self.transaction_bytes > 0);
+        self.transaction_bytes = (kept * self.transaction_bytes + bytes as u64) / (kept + transactions as u64).max(1);
+        Some(at)
+    }
+
     /// Takes an entry that has been [admitted](Requests::admit), to be proposed once it has what it needs.
     pub(super) fn write(
         &mut self,
@@ -132,8 +147,9 @@ impl Requests {
         latest: Option<&CutVector>,
     ) {
         let timeout = if needs.follows.is_empty() { DECLARATION_TIMEOUT } else { needs.follows_timeout };
-        let write = WaitingWrite { reply_to, entry, needs, deadline: io.now() + timeout };
-        if self.is_ready(&write, latest) {
+        let deadline = needs.not_before.max(io.now() + timeout);
+        let write = WaitingWrite { reply_to, entry, needs, deadline };
+        if self.is_ready(io.now(), &write, latest) {
             self.queue(io.now(), write);
         } else {
             let place = |write: &WaitingWrite| write.needs.turn.as_ref().map(|turn| turn.last);
@@ -141,8 +157,10 @@ impl Requests {
         }
     }
 
-    fn is_ready(&self, WaitingWrite { needs, .. }: &WaitingWrite, latest: Option<&CutVector>) -> bool {
-        needs.are_met(&self.declared, latest) && needs.turn.as_ref().is_none_or(|turn| self.turns.has_come(turn))
+    fn is_ready(&self, now: Instant, WaitingWrite { needs, .. }: &WaitingWrite, latest: Option<&CutVector>) -> bool {
+        now >= needs.not_before
+            && needs.are_met(&self.declared, latest)
+            && needs.turn.as_ref().is_none_or(|turn| self.turns.has_come(turn))
     }
 
     fn queue(&mut self, now: Instant, write: WaitingWrite) {
@@ -177,7 +195,7 @@ impl Requests {
     pub(super) fn check_follows(&mut self, io: &mut dyn Io, latest: Option<&CutVector>) {
         self.turns.expire(io.now());
         for write in std::mem::take(&mut self.waiting) {
-            if self.is_ready(&write, latest) {
+            if self.is_ready(io.now(), &write, latest) {
                 self.queue(io.now(), write);
             } else if io.now() >= write.deadline {
                 self.bytes -= REQUEST_BYTES + write.entry.len();

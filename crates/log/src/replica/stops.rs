@@ -93,7 +93,7 @@ impl Replica {
     }
 
     /// Such a write adds nothing to the backlog, however large it is.
-    fn has_used_seq(&self, batch: &Batch) -> bool {
+    pub(super) fn has_used_seq(&self, batch: &Batch) -> bool {
         let (Some(key), Some(StateMachine::Source(source))) = (&batch.header().idempotency_key, self.machine()) else {
             return false;
         };

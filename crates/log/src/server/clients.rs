@@ -132,7 +132,6 @@ impl LogServer {
             if let Some(StateMachine::Registry(registry)) = replica.machine() { Some(registry) } else { None };
         match request {
             Request::Write { .. } if self.wal.is_full() => Err(Overload::InFlight),
-            Request::Write { .. } if self.cut_dispatcher.is_lagging() => Err(Overload::Lag),
             request => self.disk.admit(now, with_quota(request, self.catalog.network()), (room, hold), registry),
         }
     }

@@ -187,6 +187,7 @@ impl LogServer {
                 }
             }
             Envelope::Confirmed(write) => self.peers.hear_confirmed(&Witness::Server(self.me), &write),
+            Envelope::Throttles(throttles) => self.set_throttles(io.now(), throttles),
             Envelope::Ping => self.peers.send(peer, &Envelope::Pong),
             Envelope::Pong => self.slow_peers.on_pong(io.now(), peer),
         }

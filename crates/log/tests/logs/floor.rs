@@ -1,4 +1,4 @@
-//! The floor, what is compacted below it, and the refusal of writes that cannot be kept up with.
+//! The floor, and what is compacted below it.
 
 use std::{cell::Cell, time::Duration};
 
@@ -13,26 +13,17 @@ use cutwater_topology::{Limits, Publisher};
 use crate::{
     client::{ReportScript, TestClient},
     cluster::{Cluster, SECOND, SOURCE, padding, read_after, transactions},
+    throttles::{cluster_with, refuses},
 };
 
 const RETENTION: Duration = Duration::from_secs(20);
 
 /// A program that has come only as far as `reached` says, given the latest cut.
-fn program(waiting_for: Option<Publisher>, mut reached: impl FnMut(Cut) -> Cut + 'static) -> ReportScript {
+pub fn program(waiting_for: Option<Publisher>, mut reached: impl FnMut(Cut) -> Cut + 'static) -> ReportScript {
     Box::new(move |progress| {
         let progress = progress.map(|Progress { epoch, cut, .. }| (epoch, reached(cut)));
         let progress = progress.map(|(epoch, cut)| Progress { epoch, cut, needs: cut });
         Some(Report { progress, waiting_for, ..Report::default() })
-    })
-}
-
-/// Whether a write is refused for lag at some time within a minute of steady traffic.
-fn refuses(cluster: &mut Cluster, report_script: ReportScript) -> bool {
-    cluster.with_client(|client| client.report_script = report_script);
-    (0..600).any(|_| {
-        let request_id = cluster.send_write(SOURCE, 0);
-        cluster.world.run_for(SECOND / 10);
-        cluster.reply(request_id) == Reply::Overloaded(Overload::Lag)
     })
 }
 
@@ -164,33 +155,6 @@ fn disks_stay_level_under_churn_of_names_that_are_never_used_again() {
 }
 
 #[test]
-fn writes_are_refused_while_a_running_programs_lag_keeps_growing() {
-    let mut cluster = Cluster::small();
-    assert!(refuses(&mut cluster, program(None, |latest| Cut(latest.0 / 2))));
-    cluster.with_client(|client| client.report_script = program(None, |latest| latest));
-    cluster.world.run_for(3 * SECOND);
-    cluster.write(SOURCE);
-}
-
-#[test]
-fn writes_are_taken_again_once_an_overloaded_program_falls_silent() {
-    let mut cluster = Cluster::small();
-    assert!(refuses(&mut cluster, program(None, |latest| Cut(latest.0 / 2))));
-    cluster.with_client(|client| client.report_script = Box::new(|_| None));
-    cluster.world.run_for(6 * SECOND);
-    cluster.write(SOURCE);
-}
-
-#[test]
-fn no_write_is_refused_for_a_program_that_is_silent_held_back_or_busy_with_large_cuts() {
-    let held_back = program(Some(Publisher::Cuts), |latest| Cut(latest.0 / 2));
-    let one_large_cut_after_another = program(None, |latest| Cut(latest.0 / 200));
-    for report_script in [Box::new(|_| None), held_back, one_large_cut_after_another] {
-        assert!(!refuses(&mut Cluster::small(), report_script));
-    }
-}
-
-#[test]
 fn the_floor_rises_while_a_full_disk_refuses_writes() {
     let mut cluster = Cluster::keeping(5 * SECOND);
     cluster.write(SOURCE);
@@ -208,7 +172,7 @@ fn the_floor_rises_while_a_full_disk_refuses_writes() {
 
 #[test]
 fn a_clock_that_was_ahead_for_a_moment_neither_makes_a_lag_nor_hides_one() {
-    let mut cluster = Cluster::keeping(10 * RETENTION);
+    let mut cluster = cluster_with(program(None, |latest| latest));
     let lag = |cluster: &mut Cluster| cluster.status().nodes.values().flatten().map(|node| node.lag).max().unwrap();
     let stall = |cluster: &mut Cluster, clock_error| {
         let cut = cluster.status().cut;
@@ -223,5 +187,6 @@ fn a_clock_that_was_ahead_for_a_moment_neither_makes_a_lag_nor_hides_one() {
         assert!((7 * SECOND..11 * SECOND).contains(&lag), "{lag:?}");
     }
     let cut = cluster.status().cut;
-    assert!(refuses(&mut cluster, program(None, move |latest| Cut(cut.0.midpoint(latest.0)))));
+    cluster.with_client(|client| client.report_script = program(None, move |latest| Cut(cut.0.midpoint(latest.0))));
+    assert!(refuses(&mut cluster));
 }

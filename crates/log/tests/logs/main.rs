@@ -30,6 +30,7 @@ mod resuming;
 mod slowness;
 mod stories;
 mod tenures;
+mod throttles;
 mod writes;
 
 use cutwater_protocol::{Mark, Position, log::Reply};

@@ -375,7 +375,7 @@ pub enum Overload {
     InFlight,
     /// A log server's disk is below its low watermark.
     Disk,
-    /// A program or a query evaluator keeps falling further behind.
+    /// The source is [throttled](Throttles), and too many of its writes wait already.
     Lag,
     /// A transaction that has ended waits for other producers to release the source, so no new hold may begin.
     Held,
@@ -397,7 +397,7 @@ impl std::fmt::Display for Overload {
         f.write_str(match self {
             Overload::InFlight => "too many requests are in flight",
             Overload::Disk => "a log server lacks disk space: it is below its low watermark",
-            Overload::Lag => "writes come faster than they can be evaluated",
+            Overload::Lag => "this source's writes come faster than they can be evaluated",
             Overload::Halted => "the log servers wait for their operator, and `cutwater status` says why",
             Overload::Held => "the producers that hold this source (its `held_by`) must first end their transactions",
             Overload::OutOfTurn => "the write before this one in its `pipeline` has not come",

@@ -11,6 +11,9 @@ use crate::{
     report::{Failure, HostStatus, Report},
 };
 
+/// The sources that feed an overloaded program or shard, each with the time that is to lie between two of its transactions.
+pub type Throttles = BTreeMap<SourceId, Duration>;
+
 /// The cluster, as the leader of the cut log sees it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
@@ -26,8 +29,8 @@ pub struct Status {
     pub floor_holders: Vec<NodeId>,
     /// Whether the floor's next step is overdue, as the registry has not sealed it or lacks answers that it would pass.
     pub seal_is_overdue: bool,
-    /// Whether writes are refused with [`Overload::Lag`].
-    pub lagging: bool,
+    /// The sources whose writes are slowed.
+    pub throttles: Throttles,
     /// The sources that have been silent for longer than expected.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stale: Vec<SourceId>,

@@ -133,7 +133,7 @@ fn add_progress(registry: &Registry, status: &Status) {
     gauge(registry, "cut", "Number of the latest cut.", status.cut as f64);
     gauge(registry, "revision", "Number of the revision that is in force.", status.revision as f64);
     gauge(registry, "floor_cut", "Number of the cut below which history may be gone.", status.floor as f64);
-    let help = "Whether writes are refused because they come faster than they can be evaluated (1 or 0).";
+    let help = "Whether some source is throttled because its writes come faster than they can be evaluated (1 or 0).";
     gauge(registry, "overloaded", help, status.overloaded.into());
 
     let seconds = |milliseconds: u64| milliseconds as f64 / 1000.0;

@@ -205,7 +205,13 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
         floor: status.floor.0,
         floor_held_back_by: floor_holders(&nodes, status),
         stale: status.stale.iter().filter_map(|&source| catalog.source_name(source)).map(String::from).collect(),
-        overloaded: status.lagging,
+        overloaded: !status.throttles.is_empty(),
+        throttled: status
+            .throttles
+            .keys()
+            .filter_map(|&source| catalog.source_name(source))
+            .map(String::from)
+            .collect(),
         shards: layout.shards,
         wanted_shards: layout.wanted_shards.unwrap_or(layout.shards),
         wanted_gateways: catalog.wanted_gateways.unwrap_or_else(|| layout.gateways().len() as u32),
@@ -449,7 +455,7 @@ mod tests {
             floor,
             floor_holders,
             seal_is_overdue,
-            lagging: false,
+            throttles: Default::default(),
             hosts: BTreeMap::new(),
             retention: Duration::ZERO,
             failures: Default::default(),
