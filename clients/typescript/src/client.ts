@@ -24,6 +24,7 @@ import { type Call, Gateways, ignore, pause, segment, type Token } from "./gatew
 import { stringifyValue } from "./json.js";
 import { Producer, type ProducerOptions } from "./producer.js";
 import { readEvents } from "./sse.js";
+import { Vector } from "./vector.js";
 import { encode, type Transaction } from "./transaction.js";
 
 /** As `after`: the cursor that was last acknowledged for the queries. */
@@ -365,17 +366,19 @@ export class Client {
     let replay = options.after === ACKED ? { replay: "true" } : undefined;
     for (let resumes = false; ; resumes = true) {
       const partial = options.partial ? PARTIAL : undefined;
-      const parameters = { ...fixed, ...partial, ...start, ...replay, ...acknowledger?.parameters() };
+      const parameters = { ...fixed, moved: "ok", ...partial, ...start, ...replay, ...acknowledger?.parameters() };
       const path = `${target}?${new URLSearchParams(parameters)}`;
       const asked = performance.now();
       const onOpened = (response: Response) => acknowledger?.onOpened(response, asked);
       const stream = this.#gateways.stream({ method: "GET", path, signal: options.signal, resumes }, onOpened);
+      const vector = new Vector();
       try {
         for await (const { event, id, data } of readEvents(stream)) {
           options.signal?.throwIfAborted();
           this.#gateways.noteEvent();
           if (event === "snapshot" || event === "diff" || event === "progress") {
-            const read = this.#gateways.sightings.note(await readEvent(event, id, data, names));
+            const { moved, ...sent } = this.#gateways.sightings.note(await readEvent(event, id, data, names));
+            const read = { ...sent, ...vector.complete(sent, moved) };
             if (event !== "progress") lastChange = read.cursor;
             if (event === "snapshot") replay = undefined;
             start = { after: read.cursor, ...(event === "progress" && { unchanged_since: lastChange }) };

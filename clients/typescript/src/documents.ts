@@ -160,8 +160,8 @@ export async function readEvent<Query extends string>(
   cursor: string,
   text: string,
   queries: readonly Query[],
-): Promise<WatchEvent<Query>> {
-  const sent = (await parse(text)) as AsSent<WatchEvent> & { queries?: string[] };
+): Promise<WatchEvent<Query> & { moved: boolean }> {
+  const sent = (await parse(text)) as AsSent<WatchEvent> & { queries?: string[]; moved?: boolean };
   const { cut, revision, time, positions, history, stale, behind, changes, merged = false, cause } = sent;
   const { added, removed = [], lease } = sent;
   const changed = new Map(Object.entries(changes));
@@ -177,6 +177,7 @@ export async function readEvent<Query extends string>(
     history,
     changes: all as Record<Query, Change>,
     merged,
+    moved: sent.moved ?? false,
     ...(stale && { stale }),
     ...(behind && { behind }),
     ...(cause && { cause }),

@@ -15,6 +15,7 @@ mod read;
 mod revisions;
 mod sse;
 mod subscriptions;
+mod vector;
 mod watch;
 mod writes;
 

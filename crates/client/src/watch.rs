@@ -23,6 +23,7 @@ use crate::{
     gateways::GatewayIndex,
     parse, sse,
     subscriptions::{Acknowledger, Subscriber},
+    vector::Vector,
 };
 
 /// The codes of an `error` event after which another stream may do better. A fixed token that has expired is then refused.
@@ -69,6 +70,9 @@ pub struct Watch<'a> {
     has_delivered: bool,
     /// Whether it began as a replay, and has had no snapshot since.
     is_replay: bool,
+    /// Whether its streams are to name only the positions that have moved, and the whole vector of the last event.
+    takes_moved: bool,
+    vector: Vector,
 }
 
 /// A stream's bytes, as they come.
@@ -100,6 +104,8 @@ impl<'a> Watch<'a> {
             subscriber,
             has_delivered: false,
             is_replay: false,
+            takes_moved: true,
+            vector: Vector::default(),
         };
         watch.seek(start, last_change);
         watch
@@ -113,18 +119,34 @@ impl<'a> Watch<'a> {
     /// Waits for the next event. After [`Error::Unavailable`] it may be called again, and goes on where it was.
     pub fn next_event(&mut self) -> Result<Event, Error> {
         let (client, acknowledger) = (self.client, self.acknowledger().cloned());
-        let event = self.next_with(|kind, cursor, data| {
+        let mut event = self.read_next(|kind, cursor, data| {
             let event = parse_event(kind, cursor, data)?;
             // Its end may have come long after its beginning.
             acknowledger.iter().try_for_each(|acknowledger| acknowledger.check_lease(client)).map(|()| event)
         })?;
         self.client.sightings.note(&event.cut_info.history, 1);
+        self.vector.complete(&mut event);
         Ok(event)
     }
 
     /// The same in bounded memory: `take` gets the kind, the cursor and the JSON as it comes. If that is cut off, reading it fails,
     /// and `take` is called anew. An event for which it fails otherwise comes again with the next call.
     pub fn next_with<T, E: From<Error>>(
+        &mut self,
+        take: impl FnMut(EventKind, &str, &mut dyn Read) -> Result<T, E>,
+    ) -> Result<T, E> {
+        self.take_whole_vectors();
+        self.read_next(take)
+    }
+
+    /// Has its streams name all positions in each event, as [`Watch::next_with`] needs. Call it before [`Watch::connect`] to save a reconnection.
+    pub fn take_whole_vectors(&mut self) {
+        if std::mem::take(&mut self.takes_moved) {
+            self.stream = None;
+        }
+    }
+
+    fn read_next<T, E: From<Error>>(
         &mut self,
         mut take: impl FnMut(EventKind, &str, &mut dyn Read) -> Result<T, E>,
     ) -> Result<T, E> {
@@ -218,6 +240,7 @@ impl<'a> Watch<'a> {
                 None => request.query(&[("queries", self.queries.join(","))]),
             };
             let request = request.query(&[("replay", self.is_replay.then_some(true))]);
+            let request = request.query(&[("moved", self.takes_moved.then_some("ok"))]);
             match &self.start {
                 Start::Snapshot(at_least) => request.query(&client.snapshot_parameters(at_least)),
                 Start::After(cursor) | Start::Replay(cursor) => {

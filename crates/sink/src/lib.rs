@@ -130,7 +130,8 @@ impl<T: Target> Sink<'_, T> {
             state = self.client.subscription(subscription)?.state;
         }
         let watch = self.client.subscribe(subscription, Start::Acked, Consumer::Leased(*lease));
-        let watch = watch.on_waiting(|notice| tracing::warn!("waiting: {}", notice.detail));
+        let mut watch = watch.on_waiting(|notice| tracing::warn!("waiting: {}", notice.detail));
+        watch.take_whole_vectors();
         self.shutdown.finish_with(watch.acknowledger().map(Arc::downgrade).unwrap_or_default());
         self.watch = Some(watch);
         self.resume(None)?;

@@ -332,7 +332,7 @@ class Client:
         # The caller may have applied events that were never acknowledged.
         replay = {"replay": "true"} if last_change == ACKED else {}
         while True:
-            parameters = fixed | start | replay | (acknowledger.parameters() if acknowledger else {})
+            parameters = fixed | {"moved": "ok"} | start | replay | (acknowledger.parameters() if acknowledger else {})
             asked = time.monotonic()
             waits = "after" not in start and ("at_least" in start or "stale" not in start)
             with self._gateways.stream(
@@ -340,10 +340,13 @@ class Client:
             ) as (stream, unread):
                 if acknowledger:
                     acknowledger.on_opened(stream, asked)
-                resumes = True
+                resumes, vector = True, Vector()
                 for sent in _whole_events(stream, on_waiting):
                     self._gateways.note_event()
-                    event = self._noted(read_event(sent.event, sent.id, parse(sent.data), queries))
+                    document = parse(sent.data)
+                    event = self._noted(read_event(sent.event, sent.id, document, queries))
+                    event = vector.complete(event, document.get("moved", False))
+                    del document
                     start, replay = {"after": event.cursor}, {} if event.kind == "snapshot" else replay
                     if event.kind == "progress":
                         start["unchanged_since"] = last_change

@@ -10,7 +10,7 @@ use cutwater_protocol::watch::{Piece, PieceKind, RowRun};
 use cutwater_rows::Sign;
 
 use super::{
-    headers::HeaderEncoder,
+    headers::{Baseline, HeaderEncoder},
     json::{RowEncoder, put_json, put_key},
 };
 use crate::{EventHeader, QueryChange, Refusal, cursor::Scope};
@@ -60,6 +60,9 @@ pub(crate) struct EventEncoder {
     pub(crate) always_carries_since: bool,
     /// What that holds for.
     pub(crate) scope: Scope,
+    /// Whether its reader needs only the positions that have moved, and since what.
+    pub(crate) takes_moved: bool,
+    baseline: Option<Baseline>,
     /// Whether an event has begun and not ended.
     is_within_event: bool,
     /// The query and the sign of the last run of that event.
@@ -78,6 +81,8 @@ impl EventEncoder {
             unchanged_since: String::new(),
             always_carries_since: false,
             scope: Scope::default(),
+            takes_moved: false,
+            baseline: None,
             is_within_event: false,
             list: None,
             rows: RowEncoder::default(),
@@ -86,7 +91,7 @@ impl EventEncoder {
 
     /// Renders a piece until that is done, or the text is long enough.
     pub(crate) fn render(&mut self, piece: &mut PartialPiece, limit_bytes: usize) -> Vec<u8> {
-        let mut out = piece.buffer(self.headers.size(), limit_bytes);
+        let mut out = piece.buffer(self.headers.size(self.baseline.is_some()), limit_bytes);
         if !std::mem::replace(&mut self.is_within_event, true) {
             self.begin_event(&mut out, &piece.header, piece.kind);
         } else if !self.rows.is_within_row() {
@@ -155,7 +160,12 @@ impl EventEncoder {
             self.scope.put_since(out, &self.unchanged_since);
         }
         out.extend_from_slice(b"\ndata: {");
-        self.headers.put(out, header);
+        if self.takes_moved {
+            self.baseline.take_if(|_| kind == PieceKind::Snapshot);
+            self.headers.put_moved(out, header, &mut self.baseline);
+        } else {
+            self.headers.put(out, header);
+        }
         if kind == PieceKind::Merged {
             out.extend_from_slice(b",\"merged\":true");
         } else if kind == PieceKind::Diff {

@@ -191,6 +191,11 @@ impl EventBody {
         (self.encoder.unchanged_since, self.encoder.always_carries_since) = (first, always);
     }
 
+    /// Says whether its events may leave out the positions that have not moved.
+    pub(crate) fn allow_moved(&mut self, is_allowed: bool) {
+        self.encoder.takes_moved = is_allowed;
+    }
+
     fn end(&mut self, refusal: &Refusal) -> Option<Bytes> {
         self.has_ended = true;
         self.encoder.render_error(refusal).map(Bytes::from)

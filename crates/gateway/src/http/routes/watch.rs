@@ -52,7 +52,7 @@ pub(super) struct AnswerParameters {
     partial: Option<Consent>,
 }
 
-/// The one value of the parameters `stale` and `partial`.
+/// The one value of the parameters `stale`, `partial` and `moved`.
 #[derive(Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 enum Consent {
@@ -129,6 +129,9 @@ pub(super) struct StreamParameters {
     /// The queries must keep tenants apart. For a tenant it changes nothing.
     #[param(inline)]
     partial: Option<Consent>,
+    /// With `ok`, an event may leave out the positions that are as in the one before it. It then has `"moved": true`.
+    #[param(inline)]
+    moved: Option<Consent>,
     /// After this many milliseconds without an event, an advance of the cut is sent as `progress`.
     #[param(minimum = 10, default = 1000)]
     progress_ms: Option<u64>,
@@ -174,6 +177,7 @@ pub(super) struct Stream {
     /// Whether its address has an `unchanged_since` that goes with the header. A client that reconnects may repeat the address
     /// beside a later id, so each id has to carry its own.
     carries_since: bool,
+    takes_moved: bool,
     scope: Scope,
 }
 
@@ -231,7 +235,13 @@ impl StreamParameters {
         let partial_ok = self.partial.is_some();
         let watch = Watch { tenant, queries, begin, stale_ok, partial_ok, replay, notices, progress, window: 0 };
         let carries_since = self.unchanged_since.is_some() && self.after.is_none();
-        Ok(Stream { watch, coding: gzip::Coding::accepted_by(&headers), carries_since, scope })
+        Ok(Stream {
+            watch,
+            coding: gzip::Coding::accepted_by(&headers),
+            carries_since,
+            takes_moved: self.moved.is_some(),
+            scope,
+        })
     }
 
     /// Where the stream resumes, if it does. A browser that reconnects repeats the address, and adds the header. So the header is
@@ -255,7 +265,7 @@ impl StreamParameters {
 
 pub(super) async fn respond(
     app: Arc<AppState>,
-    Stream { watch, coding, carries_since, scope }: Stream,
+    Stream { watch, coding, carries_since, takes_moved, scope }: Stream,
     reading: Option<Reading>,
     window: Window,
     expiry: Expiry,
@@ -268,6 +278,7 @@ pub(super) async fn respond(
     let mut body =
         EventBody::open(app, Watch { window: window.bytes, ..watch }, reading, window.clone(), expiry).await?;
     body.carry_unchanged_since(scope, since.map_or(ACKED.to_owned(), |since| since.to_string()), carries_since);
+    body.allow_moved(takes_moved);
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store"), UNBUFFERED];
     Ok((headers, coding.respond(window, body)).into_response())
 }
