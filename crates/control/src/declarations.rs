@@ -19,6 +19,8 @@ type Version = (TableDigest, usize);
 pub(super) struct Declarations {
     pub(super) client: Client<(SourceId, Version)>,
     sources: BTreeMap<SourceId, Wanted>,
+    /// Whether any of those may be due, now or later.
+    has_due: bool,
 }
 
 struct Wanted {
@@ -44,13 +46,14 @@ pub(super) enum Verdict {
 impl Declarations {
     pub(super) fn new(io: &mut dyn Io, catalog: &Catalog) -> Self {
         let mut declarations =
-            Declarations { client: Client::new(io, catalog.layout.clone()), sources: BTreeMap::new() };
+            Declarations { client: Client::new(io, catalog.layout.clone()), sources: BTreeMap::new(), has_due: false };
         declarations.reconfigure(catalog);
         declarations
     }
 
     pub(super) fn reconfigure(&mut self, catalog: &Catalog) {
         self.client.reconfigure(catalog.layout.clone());
+        self.has_due = true;
         for source in catalog.source_ids() {
             let table = catalog.relation_table(source);
             let version @ (digest, _) = (table.digest(), table.iter().map(|(_, it)| it.columns.len()).sum());
@@ -67,6 +70,7 @@ impl Declarations {
             let Some(wanted) = self.sources.get_mut(&source).filter(|wanted| wanted.version == version) else {
                 continue;
             };
+            self.has_due = true;
             wanted.state = match reply {
                 Reply::Done => State::Declared,
                 Reply::Contradicted(why) => {
@@ -81,12 +85,16 @@ impl Declarations {
                 _ => State::Due(io.now() + TIMEOUT),
             };
         }
-        for (&source, wanted) in self.sources.iter_mut().filter(|_| leads) {
+        if !leads || !std::mem::take(&mut self.has_due) {
+            return;
+        }
+        for (&source, wanted) in &mut self.sources {
             if matches!(wanted.state, State::Due(at) if at <= io.now()) {
                 let request = Request::Declare { source, table: wanted.table.clone() };
                 self.client.submit(io, (source, wanted.version), request, TIMEOUT);
                 wanted.state = State::Sent;
             }
+            self.has_due |= matches!(wanted.state, State::Due(_));
         }
     }
 

@@ -45,6 +45,11 @@ pub fn slot(log: Publisher) -> usize {
     }
 }
 
+/// The log in a slot.
+pub fn log_in(slot: usize) -> Publisher {
+    slot.checked_sub(1).map_or(Publisher::Registry, |source| Publisher::Source(SourceId(source)))
+}
+
 /// What a cut names.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CutVector {

@@ -4,22 +4,23 @@
 //! server must not, since a restart costs its logs a replica. It makes a new follower instead, and its streams begin
 //! again if they must.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use cutwater_control::Standing;
 use cutwater_log_client::{
     CutFollower, CutVector,
-    cut_follower::{HEAD, TIME, numbers, slot},
+    cut_follower::{HEAD, TIME, log_in, numbers, slot},
 };
-use cutwater_protocol::{Cut, SeenCut, report::Progress};
+use cutwater_protocol::{Cut, Lineage, SeenCut, report::Progress};
 use cutwater_rows::Sign;
 use cutwater_runtime::{Event, Instant, Io, Link, NodeId};
 use cutwater_topology::{Layout, Publisher};
 
 use crate::{
     cut_clock::CutClock,
-    machine::{Head, head_of},
+    machine::head_of,
     replica::{CutBoundaries, Replica},
+    server::Resting,
 };
 
 /// Standbys get their cuts in batches. One ends with the first cut whose time is in a new period of so many milliseconds.
@@ -32,8 +33,9 @@ pub(crate) struct CutDispatcher {
     clock: CutClock,
     /// The links on which the follower has received anything.
     links: Vec<Link>,
-    /// By slot, at the latest cut. Empty until the first cut has come.
-    heads: Vec<Head>,
+    /// As of the latest cut.
+    floor: Cut,
+    lineage: Lineage,
     /// The last cut that ends a batch.
     pub(crate) batch_end: Cut,
 }
@@ -47,7 +49,8 @@ impl CutDispatcher {
             cut_follower,
             clock: CutClock::new(),
             links: Vec::new(),
-            heads: Vec::new(),
+            floor: Cut(0),
+            lineage: Lineage::default(),
             batch_end: Cut(0),
         }
     }
@@ -111,24 +114,23 @@ impl CutDispatcher {
         *self = CutDispatcher::new(self.layout.clone(), self.me);
     }
 
-    /// Passes on the cuts that have come, and queues the writes that waited for them.
-    pub(crate) fn poll(&mut self, io: &mut dyn Io, replicas: &mut [Replica]) -> io::Result<Instant> {
+    /// Tells the replicas of the cuts in which they have moved, and wakes them. A new floor or branch wakes all.
+    pub(crate) fn poll(
+        &mut self,
+        io: &mut dyn Io,
+        replicas: &mut [Replica],
+        resting: &mut Resting,
+    ) -> io::Result<Instant> {
         let (before, disk, now) = (self.cut_follower.latest(), io.disk(), io.now());
-        let mut time = self.latest().map_or(0, |latest| latest.time);
-        let CutDispatcher { cut_follower, clock, heads, batch_end, .. } = self;
+        let (mut time, mut is_first) = (self.latest().map_or(0, |latest| latest.time), before.is_none());
+        let CutDispatcher { cut_follower, clock, batch_end, .. } = self;
         let deadline = cut_follower.poll_with(io, |epoch, delta| {
-            let (is_first, period) = (heads.is_empty(), time / BATCH_MILLISECONDS);
-            grow(heads, replicas.last().filter(|last| last.log != Publisher::Cuts).map_or(0, |last| slot(last.log)));
+            let (period, mut heads) = (time / BATCH_MILLISECONDS, BTreeMap::new());
             for (relation, changes) in &delta.changes {
-                for (sign, row) in changes.iter() {
-                    match (*relation, sign) {
-                        (TIME, Sign::Insert) => [time] = numbers(row),
-                        (HEAD, Sign::Insert) => {
-                            let (slot, head) = head_of(row);
-                            grow(heads, slot);
-                            heads[slot] = head;
-                        }
-                        _ => {}
+                for (_, row) in changes.iter().filter(|&(sign, _)| sign == Sign::Insert) {
+                    match *relation {
+                        TIME => [time] = numbers(row),
+                        _ => heads.extend([head_of(row)]),
                     }
                 }
             }
@@ -136,29 +138,36 @@ impl CutDispatcher {
                 *batch_end = delta.cut;
             }
             clock.extend(&*disk, now, delta.cut, time);
-            for replica in replicas.iter_mut().filter(|replica| replica.log != Publisher::Cuts) {
-                let head = heads[slot(replica.log)];
-                match replica.boundaries_mut() {
-                    Some(boundaries) if !is_first => boundaries.extend(&*disk, delta.cut, head, time),
-                    boundaries => *boundaries = Some(CutBoundaries::new(epoch, delta.cut, head)),
+            if std::mem::take(&mut is_first) {
+                for replica in replicas.iter_mut().filter(|replica| replica.log != Publisher::Cuts) {
+                    let head = heads.get(&slot(replica.log)).copied().unwrap_or_default();
+                    *replica.boundaries_mut() = Some(CutBoundaries::new(epoch, delta.cut, head));
+                }
+                return resting.wake_all();
+            }
+            for (slot, head) in heads {
+                if let Ok(index) = replicas.binary_search_by_key(&log_in(slot), |replica| replica.log) {
+                    let boundaries = replicas[index].boundaries_mut().as_mut().expect("a new replica restarts it");
+                    boundaries.extend(&*disk, delta.cut, head, time);
+                    resting.wake(index);
                 }
             }
         });
         if self.cut_follower.latest() != before {
-            self.clock.trim(self.cut_follower.floor())?;
-            for replica in replicas.iter_mut().filter(|replica| replica.log != Publisher::Cuts) {
-                if let Some(boundaries) = replica.boundaries_mut() {
-                    boundaries.raise_floor(self.cut_follower.floor())?;
-                    boundaries.lineage = self.cut_follower.lineage().clone();
-                }
-                replica.check_follows(io, self.latest());
+            let (floor, lineage) = (self.cut_follower.floor(), self.cut_follower.lineage());
+            self.clock.trim(floor)?;
+            let floor = if Some(floor) <= self.cut_follower.latest() { floor } else { self.floor };
+            if (floor, lineage) != (self.floor, &self.lineage) {
+                (self.floor, self.lineage) = (floor, lineage.clone());
+                resting.wake_all();
             }
         }
         Ok(deadline)
     }
-}
 
-/// Makes room for a slot.
-fn grow(heads: &mut Vec<Head>, slot: usize) {
-    heads.resize(heads.len().max(slot + 1), Head::default());
+    /// Tells a replica that is awake of the latest cut.
+    pub(crate) fn update(&self, replica: &mut Replica) -> io::Result<()> {
+        let Some(latest) = self.cut_follower.latest().filter(|_| replica.log != Publisher::Cuts) else { return Ok(()) };
+        replica.follow_cuts(latest, self.floor, &self.lineage)
+    }
 }

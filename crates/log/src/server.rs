@@ -4,6 +4,7 @@
 //! the busier a server is, the larger its batches. While those are under way it applies what has been committed. Nothing slow
 //! happens on the loop.
 
+mod adding;
 mod clients;
 mod peers;
 mod resting;
@@ -24,7 +25,8 @@ use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, d
 use cutwater_stream::{Outlet, RelayClient};
 use cutwater_topology::{Catalog, Layout, Publisher, Reconfigure};
 
-use self::{resting::Resting, throttles::LatestThrottles, waiting::Announcer};
+pub(crate) use self::resting::Resting;
+use self::{adding::Adding, throttles::LatestThrottles, waiting::Announcer};
 use crate::{
     admission::{DiskAdmission, Reserve},
     consensus::{
@@ -50,6 +52,8 @@ use crate::{
 const REPLAY_THREADS: usize = 4;
 /// How many tasks one replica is given before the others have their turn.
 const TASKS_PER_TURN: usize = 4;
+/// About so many logs that sleep are looked at for housekeeping in each tick.
+const SLEEPERS_PER_TICK: usize = 32;
 /// How often the disk's free space is checked.
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest time between two checkpoints. With a short retention they come at each step of the floor. A checkpoint
@@ -107,6 +111,11 @@ pub struct LogServer {
     /// In the order of their logs, so the cut log's is first if there is one.
     replicas: Vec<Replica>,
     resting: Resting,
+    /// As of the last tick.
+    silent_mates: Vec<NodeId>,
+    /// Whether it had suspects when its groups were last told whom to avoid.
+    had_suspects: bool,
+    adding: Option<Adding>,
     wal: Wal,
     peers: Peers,
     /// What each peer that has a link said last, less its heads and suspects.
@@ -143,6 +152,8 @@ pub struct LogServer {
     ancestry: Option<Arc<Ancestry>>,
     /// The replica that is being compacted, or was last.
     compacting: usize,
+    /// How often that has come round.
+    round: usize,
     /// The next replica to archive its entries ahead of a checkpoint.
     archiving: usize,
     disk: DiskAdmission,
@@ -186,6 +197,9 @@ impl LogServer {
             has_parked_logs: startup::has_parked_logs(&*io.disk(), &replicas)?,
             replicas,
             resting: Resting::default(),
+            silent_mates: Vec::new(),
+            had_suspects: false,
+            adding: None,
             wal,
             peers,
             gossip: BTreeMap::new(),
@@ -210,6 +224,7 @@ impl LogServer {
             clients: BTreeMap::new(),
             ancestry: None,
             compacting: 0,
+            round: 0,
             archiving: 0,
             bytes_needed: 0,
             is_stopping: false,
@@ -270,7 +285,6 @@ impl LogServer {
     /// peers.
     fn tick(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
         self.next_tick = io.now() + TICK;
-        self.resting.wake_all();
         if io.now() >= self.next_disk_check {
             self.check_disk(io)?;
         }
@@ -278,15 +292,17 @@ impl LogServer {
         self.peers.tick(io)?;
         self.announce_waiting(io);
         self.follow_peers(io.now())?;
-        self.compare_rows(io)?;
+        let ticking = self.review_sleep(io.now());
+        self.compare_rows(io, &ticking)?;
         self.review_throttles(io.now());
-        let server_is_caught_up =
-            !self.replicas.iter().any(|it| it.group.is_catching_up() || it.is_replaying() || it.is_in_doubt());
+        let awake = || ticking.iter().map(|&index| &self.replicas[index]);
+        let server_is_caught_up = !awake().any(|it| it.group.is_catching_up() || it.is_replaying() || it.is_in_doubt());
         let disk_is_slow = self.wal.is_slow(io.now());
-        let is_outrun = self.replicas.iter().any(|replica| replica.group.is_outrun());
+        let is_outrun = awake().any(|replica| replica.group.is_outrun());
         let disk_has_stalled = self.wal.has_stalled(io.now(), is_outrun);
         let was_taking_over = self.is_taking_over();
-        for replica in &mut self.replicas {
+        for index in ticking {
+            let replica = &mut self.replicas[index];
             let conditions = Conditions {
                 is_electable: !replica.is_replaying(),
                 server_is_caught_up,
@@ -310,7 +326,11 @@ impl LogServer {
         let (cuts, others) = self.replicas.split_at(usize::from(self.cutter.is_some()));
         let gossip = Gossip {
             clock: cutwater_sequencer::own_clock(io),
-            heads: others.iter().map(|replica| (replica.log, replica.offer())).collect(),
+            heads: others
+                .iter()
+                .filter(|replica| !replica.group.is_asleep())
+                .map(|replica| (replica.log, replica.offer()))
+                .collect(),
             leads_cuts: cuts.iter().any(|replica| replica.serving_term().is_some()),
             cuts_before_11: cuts.iter().filter(|it| it.is_established()).find_map(|it| cuts_of(it)?.cuts_before_11()),
             outdated_epoch: self.outdated_epoch,
@@ -405,7 +425,11 @@ impl LogServer {
                 }
                 self.head_notifier.push(replica.log, offer);
             }
+            if replica.group.is_asleep() && !replica.may_sleep(self.me, &self.silent_mates) {
+                replica.group.wake();
+            }
             if !more && index != self.compacting && replica.is_at_rest() {
+                replica.begin_rest(&mut self.outlet)?;
                 self.resting.insert(index);
             }
         }
@@ -417,9 +441,15 @@ impl LogServer {
         if self.replicas[self.compacting].poll_housekeeping(io)? || !ticked {
             return Ok(());
         }
+        let rounds = self.replicas.len().div_ceil(SLEEPERS_PER_TICK);
         for _ in 0..self.replicas.len() {
-            self.compacting = (self.compacting + 1) % self.replicas.len();
-            self.resting.wake(self.compacting);
+            let next = (self.compacting + 1) % self.replicas.len();
+            (self.compacting, self.round) = (next, self.round + usize::from(next == 0));
+            if self.replicas[next].group.is_asleep() && !(next + self.round).is_multiple_of(rounds) {
+                continue;
+            }
+            self.resting.wake(next);
+            self.end_rest(next)?;
             if self.replicas[self.compacting].begin_housekeeping(
                 io,
                 &self.outlet,
@@ -439,11 +469,13 @@ impl LogServer {
         if !self.wal.wants_checkpoint(io.now() >= self.next_checkpoint) {
             return Ok(false);
         }
-        if let Some(Replica { group, .. }) = self.replicas.get_mut(self.archiving) {
+        while let Some(Replica { group, .. }) = self.replicas.get_mut(self.archiving) {
             self.archiving += 1;
             let committed = group.committed();
-            group.store_mut().archive_through(committed)?;
-            return Ok(true);
+            if group.store().archived() < committed {
+                group.store_mut().archive_through(committed)?;
+                return Ok(true);
+            }
         }
         self.archiving = 0;
         self.resting.wake_all();
@@ -477,6 +509,7 @@ impl LogServer {
                 .max(unsaved.min(self.catalog.leaving.len()));
             let counters = [
                 ("logs_led", count(|replica| replica.serving_term().is_some())),
+                ("logs_asleep", count(|replica| replica.group.is_asleep())),
                 ("request_bytes_in_flight", self.replicas.iter().map(Replica::bytes_in_flight).sum()),
             ];
             let pace = self
@@ -520,30 +553,14 @@ impl LogServer {
 
 impl Reconfigure for LogServer {
     fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
-        self.resting.wake_all();
-        self.follow(io, &catalog.layout)?;
-        self.peers.hosts.iter_mut().for_each(|hosts| hosts.follow(catalog));
-        self.peers.summons.iter_mut().for_each(|summons| summons.follow(catalog));
-        let logs = self.replicas.len();
-        startup::add_logs(io, catalog, self.me, &mut self.outlet, &mut self.replicas)?;
-        if self.replicas.len() > logs {
-            self.cut_dispatcher.restart(io);
-            self.has_parked_logs = startup::has_parked_logs(&*io.disk(), &self.replicas)?;
-        }
-        if let Some(cutter) = &mut self.cutter {
-            cutter.reconfigure(catalog);
-        }
-        self.reporter.reconfigure(catalog);
-        self.catalog = catalog.clone();
-        self.name_leavers(false);
-        self.probe_disk_for_drains();
-        Ok(())
+        self.begin_adding(catalog)?;
+        self.add_logs(io).map(drop)
     }
 
     fn hand_over(&mut self, _: &mut dyn Io) -> bool {
         if !std::mem::replace(&mut self.is_stopping, true) {
             self.reporter.expedite();
-            self.resting.wake_all();
+            self.wake_groups();
             self.replicas.iter_mut().for_each(|replica| replica.group.begin_stopping());
         }
         self.replicas.iter().all(|replica| {
@@ -589,10 +606,13 @@ impl Role for LogServer {
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
+        let is_adding = self.add_logs(io)?;
         self.wal.collect(io)?;
         let is_recovering = |replica: &Replica| replica.group.is_recovering() && replica.is_in_use(&self.catalog);
         let have_recovered = !self.resting.awake(&self.replicas).any(is_recovering);
-        let logs = self.replicas.iter().take_while(|replica| replica.group.is_covered_by_wal()).count();
+        let is_covered =
+            |&(index, replica): &(_, &Replica)| self.resting.contains(index) || replica.group.is_covered_by_wal();
+        let logs = self.replicas.iter().enumerate().take_while(is_covered).count();
         self.peers.cover(io, Coverage { wal: self.wal.end(), logs }, &self.catalog.leaving)?;
         self.peers.save(io, have_recovered)?;
         self.follow_peers(io.now())?;
@@ -606,14 +626,19 @@ impl Role for LogServer {
             self.avoid_slow_replicas();
         }
         let known = self.cut_dispatcher.progress();
-        let mut deadline = self.slow_peers.due();
+        let mut deadline = if is_adding { Instant::START } else { self.slow_peers.due() };
         if self.peers.is_confirmed() {
-            deadline = deadline.min(self.cut_dispatcher.poll(io, &mut self.replicas)?);
+            deadline = deadline.min(self.cut_dispatcher.poll(io, &mut self.replicas, &mut self.resting)?);
         }
         self.outlet.end_batch_at(self.cut_dispatcher.batch_end);
         let has_new_cut = self.cut_dispatcher.progress() != known;
-        if has_new_cut {
-            self.resting.wake_all();
+        for index in 0..self.replicas.len() {
+            if !self.resting.contains(index) {
+                self.end_rest(index)?;
+                if has_new_cut {
+                    self.replicas[index].check_follows(io, self.cut_dispatcher.latest());
+                }
+            }
         }
         if let Some(seen) = self.cut_dispatcher.seen().filter(|_| has_new_cut && self.cutter.is_none()) {
             self.latest_cut.note(&*io.disk(), seen.cut, seen.epoch);
@@ -625,7 +650,8 @@ impl Role for LogServer {
         if self.apply(io, has_new_cut)? {
             deadline = Instant::START;
         }
-        if has_new_cut {
+        if let Some(progress) = self.cut_dispatcher.progress().filter(|_| has_new_cut) {
+            self.outlet.pass(io, progress.cut)?;
             self.relays.poll(io, Some(&mut self.outlet), None);
             io.flush();
         }

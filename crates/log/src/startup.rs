@@ -1,6 +1,10 @@
 //! How a log server reads back its disk when it starts.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
 
 use cutwater_protocol::catalog::StoredCatalog;
 use cutwater_runtime::{Disk, Fatal, Io, NodeId, is_media_error};
@@ -92,10 +96,10 @@ pub(crate) fn recover(
 
 /// Whether a folder has the files of a source that is none of these replicas, as its host's catalog is behind.
 pub(crate) fn has_parked_logs(disk: &dyn Disk, replicas: &[Replica]) -> io::Result<bool> {
-    let is_parked = |log: &str| replicas.iter().all(|replica| replica.group.store().files.log != log);
+    let own = BTreeSet::from_iter(replicas.iter().map(|replica| &*replica.group.store().files.log));
     let names = disk.list()?;
     let mut logs = names.iter().filter(|name| *name != NAMES_DRAFT).filter_map(|name| Some(name.split_once('.')?.0));
-    Ok(logs.any(|log| log.starts_with(SOURCE) && is_parked(log)))
+    Ok(logs.any(|log| log.starts_with(SOURCE) && !own.contains(log)))
 }
 
 /// Gives each record of the write-ahead log to its log's store. The first checkpoint
@@ -135,7 +139,7 @@ fn written_name(names: &SourceNames, log: Publisher) -> Option<&String> {
     if let Publisher::Source(source) = log { names.get(&source) } else { None }
 }
 
-fn save_source_names(disk: &dyn Disk, replicas: &[Replica]) -> io::Result<()> {
+pub(crate) fn save_source_names(disk: &dyn Disk, replicas: &[Replica]) -> io::Result<()> {
     let named = |replica: &Replica| {
         let Publisher::Source(source) = replica.log else { return None };
         Some((source, replica.group.store().files.log.clone()))
@@ -187,31 +191,26 @@ fn replay_registry(disk: Arc<dyn Disk>, index: fn(&LogStore) -> u64) -> io::Resu
     }
 }
 
-/// Opens the logs that a later catalog adds to a server that is running, and offers their streams. They have no records in
-/// the write-ahead log, as any that they had were parked at the start.
-pub(crate) fn add_logs(
+/// Opens a log that a later catalog adds to a server that is running, and offers its stream. It has no records in the
+/// write-ahead log, as any that it had were parked at the start. It may get none until its name has been [saved](save_source_names).
+pub(crate) fn add_log(
     io: &mut dyn Io,
     catalog: &Catalog,
     me: NodeId,
     outlet: &mut Outlet,
-    replicas: &mut Vec<Replica>,
-) -> Result<(), Fatal> {
-    let before = replicas.len();
-    for (log, members) in logs_of(catalog, me)?.skip(before) {
-        let (mut store, state) =
-            open(log, LogFiles::new(io.disk(), name(catalog, log)), policy(catalog, log, me), outlet)?;
-        examine(log, &store)?;
-        store.remove_leftovers(false)?;
-        replicas.push(Replica::new(log, Group::new(log, members, me, store, catalog.layout.slack)?, state)?);
-    }
-    if replicas.len() > before {
-        save_source_names(&*io.disk(), replicas)?;
-    }
-    Ok(())
+    (log, members): (Publisher, Members),
+) -> Result<Replica, Fatal> {
+    let (mut store, state) = open(log, LogFiles::new(io.disk(), name(catalog, log)), policy(catalog, log, me), outlet)?;
+    examine(log, &store)?;
+    store.remove_leftovers(false)?;
+    Ok(Replica::new(log, Group::new(log, members, me, store, catalog.layout.slack)?, state)?)
 }
 
 /// In their order, in which a new one is last.
-fn logs_of(catalog: &Catalog, me: NodeId) -> Result<impl Iterator<Item = (Publisher, Members)> + use<>, Fatal> {
+pub(crate) fn logs_of(
+    catalog: &Catalog,
+    me: NodeId,
+) -> Result<impl Iterator<Item = (Publisher, Members)> + use<>, Fatal> {
     Ok(Members::of_all(&catalog.layout)?.into_iter().filter(move |(_, members)| members.contains(me)))
 }
 

@@ -29,6 +29,11 @@ pub trait Disk: Send + Sync {
     /// The names of its files, in order.
     fn list(&self) -> io::Result<Vec<String>>;
 
+    /// Those that begin with a prefix, without a look at all the others. It may miss what another process does meanwhile.
+    fn list_prefixed(&self, prefix: &str) -> io::Result<Vec<String>> {
+        Ok(self.list()?.into_iter().filter(|name| name.starts_with(prefix)).collect())
+    }
+
     /// Opens a file, and creates it if there is none. A file has one writer at a time.
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
 

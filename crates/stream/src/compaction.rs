@@ -160,6 +160,10 @@ impl Content {
         }
     }
 
+    pub(crate) fn is_compacting(&self) -> bool {
+        matches!(self.compaction, Compaction::Running(_))
+    }
+
     fn raise_since(&mut self, since: Cut) {
         if since > self.extent.since {
             self.extent.since = since;

@@ -284,8 +284,7 @@ impl StreamFiles {
     }
 
     pub(crate) fn list(&self) -> io::Result<BTreeSet<String>> {
-        let prefix = format!("{}.", self.name);
-        Ok(self.disk.list()?.into_iter().filter(|name| name.starts_with(&prefix)).collect())
+        Ok(self.disk.list_prefixed(&format!("{}.", self.name))?.into_iter().collect())
     }
 
     /// Each incarnation has its own, as a compaction of one that has been discarded may still be running.

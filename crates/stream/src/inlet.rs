@@ -112,6 +112,8 @@ pub enum Arrival {
 /// Follows some streams, and releases each cut once all of them have reached it.
 pub struct Inlet {
     followers: Vec<Follower>,
+    /// The inputs of the links that have lately had events. Some may have closed.
+    inputs_by_link: BTreeMap<Link, usize>,
     multiplexer: Multiplexer,
     resume: Frontier,
     /// Whether no other snapshot will do than that at `resume`, and whether a copy has been found to have compacted that.
@@ -144,6 +146,7 @@ impl Inlet {
             lineage: Lineage::default(),
             lineages: vec![Lineage::default(); inputs.len()],
             followers: inputs.into_iter().map(Follower::surveying).collect(),
+            inputs_by_link: BTreeMap::new(),
             multiplexer,
             resume,
             is_pinned: false,
@@ -307,6 +310,9 @@ impl Inlet {
     /// Takes an event on a link of `Service::Stream` that this node dialed.
     pub fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         let Some((input, copy)) = self.find(link) else { return Ok(()) };
+        if self.inputs_by_link.insert(link, input).is_none() && self.inputs_by_link.len() > 8 * self.followers.len() {
+            self.inputs_by_link.clear();
+        }
         let Event::Received(message) = event else {
             self.followers[input].on_closed(io.now(), copy);
             return Ok(());
@@ -579,7 +585,8 @@ impl Inlet {
 
     /// The input that a link belongs to, and which of its copies is at the other end.
     fn find(&self, link: Link) -> Option<(usize, usize)> {
-        self.followers.iter().enumerate().find_map(|(input, follower)| Some((input, follower.copy_on(link)?)))
+        let mut inputs = self.inputs_by_link.get(&link).map_or(0..self.followers.len(), |&input| input..input + 1);
+        inputs.find_map(|input| Some((input, self.followers[input].copy_on(link)?)))
     }
 }
 

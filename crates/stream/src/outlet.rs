@@ -4,15 +4,21 @@
 //! All that is kept for a reader is its position, as for a consumer of Kafka, so a slow one costs the publisher nothing
 //! and delays nobody. Hundreds that are behind at once, as after a restart of the cluster, share a budget for each poll
 //! in round robin, so that a log server still answers writes.
+//!
+//! A log server may have thousands of streams, of which few have rows in a cut. The others are *quiet*: the outlet itself adds
+//! each cut to those that are read, and to the rest once they are asked for. A poll passes over them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use cutwater_protocol::{Cut, Epoch, Lineage, Marks};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, decode};
 use cutwater_topology::Publisher;
 
 use crate::{
-    Selection, Stream,
+    Delta, Payload, Selection, Stream,
     content::{Content, ReadBlock},
     files::{BLOCK_BYTES, relation_bits},
     frame::{BATCH_WAIT, BUSY_INTERVAL, CREDIT_BYTES, Chunk, Frame, GAP, Request},
@@ -37,6 +43,11 @@ const AWAKE_FOR: Duration = Duration::from_millis(600);
 #[derive(Default)]
 pub struct Outlet {
     offers: BTreeMap<Publisher, Offer>,
+    /// Those that the next poll looks at, and when it is to look at each of the others again.
+    polled: BTreeSet<Publisher>,
+    timers: BTreeSet<(Instant, Publisher)>,
+    /// The cut that the quiet streams have reached.
+    passed: Cut,
     subscriptions: BTreeMap<Link, Publisher>,
     /// The first reader that is behind for which the last poll had nothing left.
     next_behind: Option<ReaderId>,
@@ -67,6 +78,7 @@ struct Offer {
     /// Whether a reader may have something to be sent.
     is_dirty: bool,
     is_withheld: bool,
+    is_quiet: bool,
     batch: Batch,
 }
 
@@ -112,8 +124,11 @@ impl Outlet {
     /// Serves a stream from now on.
     pub fn offer(&mut self, publisher: Publisher, stream: Stream) {
         let batch = Batch { after: Cut(0), due: Instant::NEVER };
-        self.offers
-            .insert(publisher, Offer { stream, readers: BTreeMap::new(), is_dirty: false, is_withheld: false, batch });
+        self.offers.insert(
+            publisher,
+            Offer { stream, readers: BTreeMap::new(), is_dirty: false, is_withheld: false, is_quiet: false, batch },
+        );
+        self.polled.insert(publisher);
     }
 
     /// A stream that is on offer.
@@ -125,7 +140,30 @@ impl Outlet {
     pub fn stream_mut(&mut self, publisher: Publisher) -> &mut Stream {
         let offer = self.offers.get_mut(&publisher).expect("a stream that is on offer");
         offer.is_dirty = true;
+        self.polled.insert(publisher);
         &mut offer.stream
+    }
+
+    /// Says whether a stream is quiet: whether it has no rows in any cut that is [passed](Outlet::pass) from now on.
+    pub fn set_quiet(&mut self, publisher: Publisher, is_quiet: bool) -> Result<(), Fatal> {
+        let offer = self.offers.get_mut(&publisher).expect("a stream that is on offer");
+        offer.catch_up(self.passed)?;
+        offer.is_quiet = is_quiet;
+        self.polled.insert(publisher);
+        Ok(())
+    }
+
+    /// The quiet streams have come to a cut.
+    pub fn pass(&mut self, io: &mut dyn Io, cut: Cut) -> Result<(), Fatal> {
+        self.passed = cut;
+        for (&publisher, offer) in self.offers.iter_mut().filter(|(_, it)| it.is_quiet && !it.readers.is_empty()) {
+            offer.catch_up(cut)?;
+            offer.send_now(io, &mut self.reports)?;
+            if offer.readers.values().any(|reader| !reader.caught_up || reader.in_batches) {
+                self.polled.insert(publisher);
+            }
+        }
+        Ok(())
     }
 
     /// Tells a stream of new branches, before it gets any cut of theirs. If they show that it holds cuts of an undone
@@ -191,7 +229,9 @@ impl Outlet {
                     served: io.now(),
                     relayed: None,
                 };
+                offer.catch_up(self.passed)?;
                 offer.readers.insert(link, reader);
+                self.polled.insert(publisher);
                 offer.is_dirty = true;
                 self.subscriptions.insert(link, publisher);
             }
@@ -217,7 +257,8 @@ impl Outlet {
             }
             Request::Wake => self.woken = Some(io.now()),
             Request::Probe(publisher) => {
-                let offer = self.offers.get(&publisher).filter(|offer| !offer.is_withheld);
+                let mut offer = self.offers.get_mut(&publisher).filter(|offer| !offer.is_withheld);
+                offer.iter_mut().try_for_each(|offer| offer.catch_up(self.passed))?;
                 io.send_positional(link, &Frame::Extent(offer.and_then(|offer| offer.stream.extent())));
             }
         }
@@ -232,7 +273,9 @@ impl Outlet {
 
     /// The reader on a link, which is served at the next poll.
     fn reader_mut(&mut self, link: Link) -> Option<&mut Reader> {
-        let offer = self.offers.get_mut(self.subscriptions.get(&link)?)?;
+        let publisher = *self.subscriptions.get(&link)?;
+        let offer = self.offers.get_mut(&publisher)?;
+        self.polled.insert(publisher);
         offer.is_dirty = true;
         offer.readers.get_mut(&link)
     }
@@ -270,12 +313,7 @@ impl Outlet {
 
     /// Sends what is new in a stream to the readers that wait for every cut, ahead of the poll.
     pub fn send_now(&mut self, io: &mut dyn Io, publisher: Publisher) -> Result<(), Fatal> {
-        let Offer { stream, readers, .. } = self.offers.get_mut(&publisher).expect("a stream that is on offer");
-        let Some(content) = stream.content() else { return Ok(()) };
-        for (&link, reader) in readers.iter_mut().filter(|(_, reader)| reader.caught_up && !reader.in_batches) {
-            stream.discard_if_damaged(reader.serve(io, link, content))?;
-            self.reports.extend(reader.report());
-        }
+        self.offers.get_mut(&publisher).expect("a stream that is on offer").send_now(io, &mut self.reports)?;
         io.flush();
         Ok(())
     }
@@ -290,7 +328,14 @@ impl Outlet {
     pub fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         let (now, mut deadline, mut batches) = (io.now(), Instant::NEVER, 0);
         let mut budget = CatchUpBudget { first: self.next_behind.take(), left: CATCH_UP_BYTES, next: None };
-        for (&publisher, Offer { stream, readers, is_dirty, batch, .. }) in &mut self.offers {
+        while let Some(&(_, publisher)) = self.timers.first().filter(|&&(due, _)| due <= now) {
+            self.timers.pop_first();
+            self.polled.insert(publisher);
+        }
+        let mut passed_over = Vec::new();
+        for &publisher in &self.polled {
+            let Offer { stream, readers, is_dirty, is_quiet, batch, .. } =
+                self.offers.get_mut(&publisher).expect("a stream that is on offer");
             if (std::mem::take(is_dirty) || now >= batch.due)
                 && let Some(content) = stream.content()
             {
@@ -306,17 +351,38 @@ impl Outlet {
                     self.reports.extend(reader.report());
                 }
             }
-            if batch.due < deadline && stream.content().is_some() && readers.values().any(|reader| reader.in_batches) {
-                deadline = deadline.min(batch.due);
-            }
+            let takes_batches = stream.content().is_some() && readers.values().any(|reader| reader.in_batches);
             let needed = || readers.values_mut().filter_map(|reader| reader.hold(now)).min();
-            deadline = deadline.min(stream.compact(io, needed)?);
-            if *is_dirty {
-                deadline = deadline.min(now);
+            let due = stream.compact(io, needed)?.min(if takes_batches { batch.due } else { Instant::NEVER });
+            if *is_quiet && !*is_dirty && !stream.content().is_some_and(Content::is_compacting) {
+                passed_over.push(publisher);
+                self.timers.extend((due < Instant::NEVER).then_some((due, publisher)));
             }
+            deadline = deadline.min(if *is_dirty { now } else { due });
         }
+        passed_over.iter().for_each(|publisher| _ = self.polled.remove(publisher));
         self.next_behind = budget.next;
-        Ok(deadline)
+        Ok(self.timers.first().map_or(deadline, |&(due, _)| due.min(deadline)))
+    }
+}
+
+impl Offer {
+    /// Adds the cuts that have passed a quiet stream by.
+    fn catch_up(&mut self, passed: Cut) -> Result<(), Fatal> {
+        if self.is_quiet && self.stream.extent().is_some_and(|extent| extent.upper < passed) {
+            self.is_dirty = true;
+            self.stream.append(Delta::<Payload> { cut: passed, changes: Vec::new() })?;
+        }
+        Ok(())
+    }
+
+    fn send_now(&mut self, io: &mut dyn Io, reports: &mut Vec<Report>) -> Result<(), Fatal> {
+        let Some(content) = self.stream.content() else { return Ok(()) };
+        for (&link, reader) in self.readers.iter_mut().filter(|(_, reader)| reader.caught_up && !reader.in_batches) {
+            self.stream.discard_if_damaged(reader.serve(io, link, content))?;
+            reports.extend(reader.report());
+        }
+        Ok(())
     }
 }
 

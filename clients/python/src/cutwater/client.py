@@ -35,6 +35,7 @@ from .errors import Error, Refused
 from .gateways import VERDICTS, Gateways, pause, segment
 from .parsing import parse
 from .producer import BUFFER_BYTES, Producer
+from .vector import Vector
 
 ACKED: Final = "acked"
 """As `after`: the cursor that was last acknowledged for the queries."""

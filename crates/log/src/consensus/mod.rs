@@ -42,7 +42,7 @@ mod witnesses;
 pub(crate) use branches::is_of_another_server;
 pub use branches::read_history;
 pub(crate) use confirmed::{ConfirmedWrites, Witness};
-pub(crate) use group::{Conditions, ConfirmedRead, Group, TICK};
+pub(crate) use group::{Conditions, ConfirmedRead, Group, SILENT_TICKS, TICK};
 pub use identity::identify;
 pub(crate) use identity::{Identity, cluster_of};
 pub(crate) use members::Members;

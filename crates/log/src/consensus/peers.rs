@@ -115,6 +115,10 @@ pub(crate) enum PeerMessage {
     KeepSnapshot {
         index: u64,
     },
+    /// From the leader: I send no more heartbeats, and my log ends here.
+    Sleep(EntryId),
+    /// To the leader: send them again.
+    Wake,
 }
 
 /// What a server tells its peers: at each tick those that share a log with it or hold the cut log, and the others when
@@ -309,7 +313,12 @@ impl Peers {
 
     /// The mates that have no link with this server, or are silent on it.
     pub(crate) fn unheard_mates(&self, now: Instant) -> Vec<NodeId> {
-        let is_heard = |peer: &Peer| peer.admitted.is_some() && now < peer.heard + UNHEARD_AFTER;
+        self.mates_silent_for(now, UNHEARD_AFTER)
+    }
+
+    /// The same for another length of silence.
+    pub(crate) fn mates_silent_for(&self, now: Instant, silence: Duration) -> Vec<NodeId> {
+        let is_heard = |peer: &Peer| peer.admitted.is_some() && now < peer.heard + silence;
         self.peers.iter().filter(|(_, peer)| peer.is_mate && !is_heard(peer)).map(|(&id, _)| id).collect()
     }
 

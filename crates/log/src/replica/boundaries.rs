@@ -61,6 +61,16 @@ impl CutBoundaries {
         }
     }
 
+    /// The log has not moved again up to this cut. Returns whether any of this is news.
+    pub(super) fn follow(&mut self, upper: Cut, floor: Cut, lineage: &Lineage) -> io::Result<bool> {
+        let is_news = std::mem::replace(&mut self.upper, upper) != upper || self.lineage != *lineage;
+        if is_news {
+            self.lineage.clone_from(lineage);
+        }
+        let before = self.floor.cut;
+        self.raise_floor(floor).map(|()| is_news || self.floor.cut != before)
+    }
+
     /// Where the latest cut ends.
     pub(super) fn latest(&self) -> Head {
         self.moves.back().expect("never empty").1.0

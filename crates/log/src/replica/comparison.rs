@@ -160,6 +160,14 @@ impl Comparison {
         self.verdict == Verdict::Stands && (has_sound_witness || mates.iter().all(is_compared))
     }
 
+    /// Whether a mate has the same rows by its last claim, and needs no more of this replica's.
+    pub(super) fn is_settled_with(&self, mate: NodeId) -> bool {
+        self.mates.get(&mate).is_some_and(|Mate { claim, compared, .. }| {
+            let is_same = compared.is_some_and(|(own, its)| own == its && Some(&own) == self.own.back());
+            is_same && claim.trust == Trust::Sound && !claim.is_outvoted
+        })
+    }
+
     fn may_complain(&mut self, now: Instant) -> bool {
         let is_due = self.complained.is_none_or(|(at, of)| of != self.verdict || now - at >= COMPLAINT_INTERVAL);
         if is_due {

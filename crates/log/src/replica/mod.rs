@@ -34,11 +34,11 @@ pub(crate) use boundaries::CutBoundaries;
 pub(crate) use comparison::Claim;
 use cutwater_log_client::CutVector;
 use cutwater_protocol::{
-    Cut, EntryId, Epoch, Position,
+    Cut, EntryId, Epoch, Lineage, Position,
     log::{Command, Hold, Overload, Reply, Request, batch, subscriptions::SubscriptionCommand},
     report::SourceReport,
 };
-use cutwater_runtime::{Fatal, Instant, Io, Job};
+use cutwater_runtime::{Fatal, Instant, Io, Job, NodeId};
 use cutwater_stream::Outlet;
 use cutwater_topology::{Catalog, CatalogStamp, Publisher, SourceId};
 pub(crate) use repairs::{CutsBefore11, await_repairs, examine};
@@ -99,6 +99,8 @@ pub(crate) struct Replica {
     lookahead: Option<Lookahead>,
     /// The commit index as of when there was last nothing to do; `None` if there may be something.
     idle_at: Option<u64>,
+    /// Whether the outlet adds the cuts to its stream, as it rests.
+    is_quiet: bool,
     housekeeping: Housekeeping,
     exports: Exports,
     comparison: Comparison,
@@ -135,6 +137,7 @@ impl Replica {
             requests: Requests::default(),
             lookahead: None,
             idle_at: None,
+            is_quiet: false,
             housekeeping: Housekeeping::default(),
             exports: Exports::default(),
             comparison: Comparison::default(),
@@ -210,6 +213,26 @@ impl Replica {
             && self.requests.term == self.group.leads()
     }
 
+    /// Leaves the cuts to the outlet, for as long as it [rests](Replica::is_at_rest) and does not move in one.
+    pub(crate) fn begin_rest(&mut self, outlet: &mut Outlet) -> Result<(), Fatal> {
+        let epoch = self.published(outlet).map(|(epoch, _)| epoch);
+        self.is_quiet = self.boundaries.as_ref().is_some_and(|boundaries| Some(boundaries.epoch) == epoch);
+        outlet.set_quiet(self.log, self.is_quiet)
+    }
+
+    pub(crate) fn end_rest(&mut self, outlet: &mut Outlet) -> Result<(), Fatal> {
+        if std::mem::take(&mut self.is_quiet) { outlet.set_quiet(self.log, false) } else { Ok(()) }
+    }
+
+    /// Whether it rests, a cut has all of it, and it needs no tick for the sake of any mate but the `silent` ones.
+    pub(crate) fn may_sleep(&self, me: NodeId, silent: &[NodeId]) -> bool {
+        let is_settled = |mate: &NodeId| silent.contains(mate) || self.comparison.is_settled_with(*mate);
+        self.is_at_rest()
+            && !self.is_in_doubt()
+            && self.boundaries.as_ref().is_some_and(|boundaries| self.head() <= boundaries.latest())
+            && self.group.members.other_than(me).iter().all(is_settled)
+    }
+
     /// What its server reports of it, if it leads a source.
     pub(crate) fn report(&self) -> Option<(SourceId, SourceReport)> {
         let (Publisher::Source(source), Some(_)) = (self.log, self.serving_term()) else { return None };
@@ -228,6 +251,16 @@ impl Replica {
     pub(crate) fn boundaries_mut(&mut self) -> &mut Option<CutBoundaries> {
         self.idle_at = None;
         &mut self.boundaries
+    }
+
+    /// Takes the latest cut, once it has been told of all those in which it has moved.
+    pub(crate) fn follow_cuts(&mut self, latest: Cut, floor: Cut, lineage: &Lineage) -> io::Result<()> {
+        if let Some(boundaries) = &mut self.boundaries
+            && boundaries.follow(latest, floor, lineage)?
+        {
+            self.idle_at = None;
+        }
+        Ok(())
     }
 
     /// Takes a request for the term in which it [serves](Replica::serving_term). `latest` is the latest cut that is known.

@@ -61,6 +61,7 @@ impl LogServer {
             return reply_to.refuse_as_deposed(io);
         };
         self.resting.wake(at);
+        self.replicas[at].group.wake();
         if let (Request::Status, Some(cutter)) = (&request, &self.cutter) {
             let status = cutter.status(io.now(), &self.replicas[at], &self.cut_dispatcher);
             reply_to.reply(io, status);

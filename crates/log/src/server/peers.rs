@@ -55,7 +55,7 @@ impl LogServer {
     fn on_disconnect(&mut self, peer: NodeId) {
         self.recovery_messages.retain(|&(from, ..), _| from != peer);
         self.gossip.remove(&peer);
-        self.resting.wake_all();
+        self.wake_groups();
         self.slow_peers.on_link_change(peer, false);
         self.avoid_slow_replicas();
         for replica in &mut self.replicas {
@@ -96,8 +96,9 @@ impl LogServer {
         self.replicas_in_use().any(|replica| replica.group.is_taking_over())
     }
 
+    /// Those that sleep are left out. None of them is recovering or taking over.
     pub(super) fn replicas_in_use(&self) -> impl Iterator<Item = &Replica> {
-        self.replicas.iter().filter(|replica| replica.is_in_use(&self.catalog))
+        self.replicas.iter().filter(|replica| !replica.group.is_asleep() && replica.is_in_use(&self.catalog))
     }
 
     /// Tells the logs of the peers that no longer count, and then of those that have a new link.
@@ -112,7 +113,7 @@ impl LogServer {
         for peer in self.peers.take_admitted() {
             self.recovery_messages.retain(|&(from, ..), _| from != peer);
             self.told_leads_cuts = None;
-            self.resting.wake_all();
+            self.wake_groups();
             self.slow_peers.on_link_change(peer, true);
             self.peers.send(peer, &Envelope::Usage(self.disk.space.usage()));
             let is_alone = self.peers.is_alone_with(now, peer);
@@ -194,10 +195,11 @@ impl LogServer {
         Ok(())
     }
 
-    pub(super) fn compare_rows(&mut self, io: &dyn Io) -> Result<(), Fatal> {
+    pub(super) fn compare_rows(&mut self, io: &dyn Io, ticking: &[usize]) -> Result<(), Fatal> {
         let is_recovering = self.replicas_in_use().any(|replica| replica.group.is_recovering());
         let is_whole = self.peers.has_caught_up() && !is_recovering && self.catalog.leaving.is_empty();
-        for replica in &mut self.replicas {
+        for &index in ticking {
+            let replica = &mut self.replicas[index];
             replica.compare_rows(io.now(), (self.me, is_whole), &mut self.peers, &mut self.outlet)?;
             if let outdated @ Some(_) = replica.outdated_epoch(self.cuts_before_11)?
                 && outdated > self.outdated_epoch
@@ -215,9 +217,14 @@ impl LogServer {
     }
 
     pub(super) fn avoid_slow_replicas(&mut self) {
-        self.resting.wake_all();
-        for Replica { group, .. } in &mut self.replicas {
-            group.avoid(self.slow_peers.to_avoid(group.members));
+        let has_suspects = !self.slow_peers.suspects().is_empty();
+        if std::mem::replace(&mut self.had_suspects, has_suspects) || has_suspects {
+            for (index, Replica { group, .. }) in self.replicas.iter_mut().enumerate() {
+                group.avoid(self.slow_peers.to_avoid(group.members));
+                if !group.is_asleep() {
+                    self.resting.wake(index);
+                }
+            }
         }
     }
 

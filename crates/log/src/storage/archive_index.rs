@@ -35,7 +35,7 @@ fn name(files: &LogFiles) -> String {
 impl ArchiveIndex {
     /// What it has beyond a snapshot. It is empty, and is removed, unless it follows on from that and all its files are long enough.
     pub(super) fn recover(files: &LogFiles, base: EntryId) -> io::Result<ArchiveIndex> {
-        let names = files.disk.list()?;
+        let names = files.list_all()?;
         if !names.contains(&name(files)) {
             return Ok(ArchiveIndex::default());
         }

@@ -43,7 +43,11 @@ impl LogFiles {
 
     /// Whether any of its files has been set aside.
     pub(crate) fn has_damaged_files(&self) -> io::Result<bool> {
-        Ok(self.disk.list()?.iter().any(|name| original(name).and_then(|it| it.split('.').next()) == Some(&self.log)))
+        Ok(self
+            .disk
+            .list_prefixed(PREFIX)?
+            .iter()
+            .any(|name| original(name).and_then(|it| it.split('.').next()) == Some(&self.log)))
     }
 
     /// The parts of its archive that have been set aside, in order.
@@ -55,7 +59,8 @@ impl LogFiles {
     pub(super) fn list_with_damaged(&self, kind: &str) -> io::Result<Vec<String>> {
         let plain = |name: &String| original(name).unwrap_or(name).to_owned();
         let is_own = |it: String| it.split('.').next() == Some(&self.log) && it.trim_end_matches(TAIL).ends_with(kind);
-        let mut names = Vec::from_iter(self.disk.list()?.into_iter().filter(|name| is_own(plain(name))));
+        let names = [self.list_all()?, self.disk.list_prefixed(PREFIX)?].concat();
+        let mut names = Vec::from_iter(names.into_iter().filter(|name| is_own(plain(name))));
         names.sort_by_key(plain);
         Ok(names)
     }

@@ -79,8 +79,11 @@ impl LogFiles {
 
     /// The files of one kind, in order.
     fn list(&self, kind: &str) -> io::Result<Vec<String>> {
-        let ours = |name: &String| name.split('.').next() == Some(&self.log) && name.ends_with(kind);
-        Ok(self.disk.list()?.into_iter().filter(ours).collect())
+        Ok(self.list_all()?.into_iter().filter(|name| name.ends_with(kind)).collect())
+    }
+
+    fn list_all(&self) -> io::Result<Vec<String>> {
+        self.disk.list_prefixed(&format!("{}.", self.log))
     }
 }
 

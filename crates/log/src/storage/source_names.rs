@@ -68,7 +68,7 @@ impl LogFiles {
     /// Calls `replay` with each parked record. They are older than any in the write-ahead log.
     pub(crate) fn replay_parked(&self, mut replay: impl FnMut(Vote, EntryRange)) -> io::Result<()> {
         let name = self.parked();
-        if !self.disk.list()?.contains(&name) {
+        if !self.disk.list_prefixed(&name)?.contains(&name) {
             return Ok(());
         }
         for scanned in valid_blocks(&self.disk.open(&name)?, &name, 0) {

@@ -84,7 +84,8 @@ impl LogFiles {
 
     /// How many rows a repair has found missing, until the operator removes its list. The snapshot may have been replaced since.
     pub(crate) fn noted_missing(&self) -> io::Result<Option<u64>> {
-        let ([list, count], names) = (["jsonl", "missing"].map(|end| self.suspect_file(end)), self.disk.list()?);
+        let ([list, count], names) =
+            (["jsonl", "missing"].map(|end| self.suspect_file(end)), self.disk.list_prefixed(&self.suspect_file(""))?);
         if !names.contains(&list) || !names.contains(&count) {
             return Ok(None);
         }
@@ -94,7 +95,7 @@ impl LogFiles {
 
     /// It is sound unless it has had suspects, and has yet to be confirmed.
     pub(crate) fn trust(&self) -> io::Result<Trust> {
-        let names = self.disk.list()?;
+        let names = self.disk.list_prefixed(&self.suspect_file(""))?;
         Ok([Trust::Lacking, Trust::Suspect].into_iter().find(|&it| names.contains(&self.mark(it))).unwrap_or_default())
     }
 
@@ -107,7 +108,7 @@ impl LogFiles {
     }
 
     pub(crate) fn has_listed_suspects(&self) -> io::Result<bool> {
-        Ok(self.disk.list()?.contains(&self.suspect_file("jsonl")))
+        Ok(self.disk.list_prefixed(&self.suspect_file(""))?.contains(&self.suspect_file("jsonl")))
     }
 
     /// Notes the index of the first entry after which its rows may differ from those that it has served, or that there is none.
@@ -122,17 +123,26 @@ impl LogFiles {
 
     /// Whether either has ever been noted.
     pub(crate) fn is_examined(&self) -> io::Result<bool> {
-        Ok(self.disk.list()?.contains(&self.suspect_file(EXAMINED)))
+        Ok(self.disk.list_prefixed(&self.suspect_file(""))?.contains(&self.suspect_file(EXAMINED)))
     }
 
     pub(crate) fn first_change(&self) -> io::Result<Option<u64>> {
         let start = self.suspect_file(CHANGED);
-        Ok(self.disk.list()?.iter().filter_map(|name| name.strip_prefix(&start)?.parse().ok()).min())
+        Ok(self
+            .disk
+            .list_prefixed(&self.suspect_file(""))?
+            .iter()
+            .filter_map(|name| name.strip_prefix(&start)?.parse().ok())
+            .min())
     }
 
     pub(crate) fn forget_changes(&self) -> io::Result<()> {
         let start = self.suspect_file(CHANGED);
-        self.disk.list()?.iter().filter(|name| name.starts_with(&start)).try_for_each(|name| self.disk.remove(name))
+        self.disk
+            .list_prefixed(&self.suspect_file(""))?
+            .iter()
+            .filter(|name| name.starts_with(&start))
+            .try_for_each(|name| self.disk.remove(name))
     }
 
     fn suspect_file(&self, end: &str) -> String {

@@ -27,6 +27,7 @@ mod recover;
 mod recovery;
 mod registry;
 mod resuming;
+mod sleep;
 mod slowness;
 mod stories;
 mod tenures;

@@ -4,13 +4,15 @@
 //! at once, and for seconds every fsync of the logs waits behind that. So a growing file's writeback is started early, in pieces.
 
 use std::{
+    collections::BTreeSet,
     fs, io,
     io::ErrorKind,
     num::NonZero,
+    ops::Bound,
     os::unix::fs::{FileExt, MetadataExt},
     path::Path,
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::{Duration, Instant, UNIX_EPOCH},
@@ -43,6 +45,8 @@ pub struct FileDisk {
     /// A role's has that. Any other does everything at once.
     pub(super) housekeeping: Option<Arc<Housekeeping>>,
     are_parents_synced: AtomicBool,
+    /// A role is its folder's only writer. So once it has asked for names by their prefix, all are kept here.
+    names: Mutex<Option<BTreeSet<String>>>,
 }
 
 struct OpenFile {
@@ -105,7 +109,12 @@ impl OpenFile {
 impl FileDisk {
     /// Opens a folder, and makes it if there is none.
     pub fn open(path: &Path) -> io::Result<FileDisk> {
-        Ok(FileDisk { folder: Folder::open(path)?.into(), housekeeping: None, are_parents_synced: false.into() })
+        Ok(FileDisk {
+            folder: Folder::open(path)?.into(),
+            housekeeping: None,
+            are_parents_synced: false.into(),
+            names: Mutex::default(),
+        })
     }
 
     /// The same for a role, which must not wait while a file is renamed, removed or closed.
@@ -126,10 +135,18 @@ impl FileDisk {
     }
 
     fn change(&self, change: Change) -> io::Result<()> {
-        match &self.housekeeping {
-            Some(housekeeping) => housekeeping.queue(change),
-            None => change.make(&self.folder),
+        let Some(housekeeping) = &self.housekeeping else { return change.make(&self.folder) };
+        let mut names = self.names();
+        housekeeping.queue(change.clone())?;
+        if let Some(names) = &mut *names {
+            names.remove(&change.from);
+            names.extend(change.to);
         }
+        Ok(())
+    }
+
+    fn names(&self) -> MutexGuard<'_, Option<BTreeSet<String>>> {
+        self.names.lock().expect("no panic under the lock")
     }
 }
 
@@ -140,8 +157,19 @@ impl Disk for FileDisk {
         self.housekeeping.as_ref().map_or_else(list, |housekeeping| housekeeping.as_changed(list)).map(Vec::from_iter)
     }
 
+    fn list_prefixed(&self, prefix: &str) -> io::Result<Vec<String>> {
+        self.folder.check_in_place()?;
+        let mut kept = self.names();
+        if kept.is_none() || self.housekeeping.is_none() {
+            *kept = Some(self.list()?.into_iter().collect());
+        }
+        let from_prefix = kept.iter().flat_map(|all| all.range::<str, _>((Bound::Included(prefix), Bound::Unbounded)));
+        Ok(from_prefix.take_while(|name| name.starts_with(prefix)).cloned().collect())
+    }
+
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let file = self.settled(name)?.open_file(name)?;
+        self.names().iter_mut().for_each(|names| _ = names.insert(name.to_owned()));
         let size = file.metadata()?.len();
         Ok(Arc::new(OpenFile {
             file: Some(Arc::new(file)),

@@ -32,6 +32,7 @@ use crate::http::{
 
 /// The name and the help text of each number that nodes put in their reports.
 const REPORTED: &[(&str, &str)] = &[
+    ("logs_asleep", "Logs of a log server that are idle, and exchange no heartbeats."),
     ("logs_led", "Logs of which a log server is the leader."),
     ("catalog_unsaved", "Whether the host of a log server has failed to save its catalog."),
     ("logs_taking_over", "Replicas on a log server that have yet to take over from one that is to move."),

@@ -66,6 +66,7 @@ impl Group {
         let avoided = node.and_then(|node| self.members.id(node));
         if std::mem::replace(&mut self.avoided, avoided) != avoided && avoided == Some(self.raft.leader_id) {
             tracing::info!("{:?}: the leader is slow", self.log);
+            self.wake();
             self.replace_leader();
         }
     }
@@ -106,6 +107,7 @@ impl Group {
         self.reclaim_leadership(server_is_caught_up, disk_is_slow);
         self.resign_if(disk_has_stalled);
         self.resign_if_stopping();
+        self.tick_sleep(peers);
         self.tick_handover(peers);
         self.ask_to_keep_snapshot(peers);
         self.expire_snapshot_in_flight();

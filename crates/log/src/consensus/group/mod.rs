@@ -20,13 +20,14 @@
 //! | `term`, `vote` | `enter_term_as_voted` | this replica may have voted in that term before its disk went back |
 //! | `raft_log.committed` | [`Group::commit_if_present`] | a cut names only committed entries |
 //! | `raft_log.applied` | `mark_committed_as_applied` | saves a scan for membership changes |
-//! | `election_elapsed` | `leadership`, `enter_term_as_voted` | elections start in a fixed order, early after a disconnect, and never at a replica that cannot serve |
+//! | `election_elapsed` | `leadership`, `sleep`, `enter_term_as_voted` | elections start in a fixed order, early after a disconnect, and never at a replica that cannot serve |
 //!
 //! So the code depends on the internals of raft-rs 0.7, and a new version needs each of these checked against its
 //! source.
 
 mod handover;
 mod leadership;
+mod sleep;
 mod snapshots;
 mod stopping;
 
@@ -43,7 +44,11 @@ use raft::{
     prelude::{Message, MessageType},
 };
 
-use self::handover::{Handover, Probe};
+pub(crate) use self::sleep::SILENT_TICKS;
+use self::{
+    handover::{Handover, Probe},
+    sleep::Sleep,
+};
 use super::{
     Envelope, Members, PeerMessage, Peers,
     preference::Preference,
@@ -93,6 +98,7 @@ pub(crate) struct Group {
     early_pre_vote: Option<(Message, usize)>,
     handover: Option<Handover>,
     probe: Probe,
+    sleep: Sleep,
     ticks_kept_up: u32,
     ticks_resigning: u32,
     /// Whether its host is about to stop.
@@ -166,6 +172,7 @@ impl Group {
             early_pre_vote: None,
             handover: None,
             probe: Probe::Done,
+            sleep: Sleep::Awake(0),
             ticks_kept_up: 0,
             ticks_resigning: 0,
             is_stopping: false,
@@ -309,9 +316,13 @@ impl Group {
         peers: &mut Peers,
     ) -> Result<(), Fatal> {
         let from = self.members.id(node).ok_or_else(|| Fatal::protocol("a Raft message from no member"))?;
+        if !matches!(message, PeerMessage::Raft(_)) {
+            self.wake();
+        }
         match message {
             PeerMessage::Raft(bytes) => {
                 let message = Message::parse_from_carllerche_bytes(&bytes).map_err(Fatal::malformed::<Message>)?;
+                self.wake_by(&message);
                 if message.entries.is_empty() || !wal.is_full() {
                     self.receive(io, message, peers)?;
                 }
@@ -339,6 +350,8 @@ impl Group {
                     self.withdraw_offer(from, |offered| offered == index);
                 }
             }
+            PeerMessage::Sleep(end) => self.on_sleep(from, end),
+            PeerMessage::Wake => {}
             PeerMessage::KeepSnapshot { index } => self.keep_snapshot(index),
             PeerMessage::SnapshotChunk { index, chunk } => {
                 if let Some(transfer) = &mut self.transfer
