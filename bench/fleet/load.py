@@ -63,8 +63,8 @@ class Load:
             if response.status == 200:
                 self.taken.append((sent, time.monotonic(), number, json.loads(answer)["position"]))
             else:
-                error = json.loads(answer)["error"]
-                self.refused[error.get("limit") or error["message"]] += 1
+                error = json.loads(answer)
+                self.refused[error.get("limit") or error["detail"]] += 1
 
     def rate_since(self, since: float) -> float:
         return sum(acked >= since for _, acked, *_ in self.taken) / (time.monotonic() - since)

@@ -297,6 +297,11 @@ impl Controller {
         self.overloads.throttles(now, &self.rollout.catalog, &self.health)
     }
 
+    /// These throttles are in force.
+    pub fn on_throttles(&mut self, now: Instant, throttles: &Throttles) {
+        self.overloads.on_throttles(now, throttles);
+    }
+
     /// Whether a gap is to begin or to end.
     pub fn has_verdict(&self) -> bool {
         self.gaps.has_verdict()

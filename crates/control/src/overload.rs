@@ -28,6 +28,9 @@ const PEAKS: u32 = 4;
 const LAG_LIMIT: Duration = Duration::from_secs(2);
 /// It stays so until it has kept up for this long, though its sources were allowed more and more.
 const CALM: Duration = Duration::from_secs(4);
+/// Such lag is enough by itself for so long after one of its sources was throttled. The copy may have been silent meanwhile, or this
+/// replica of the cut log may have started since.
+const RELAPSE: Duration = Duration::from_secs(15);
 /// The backlog that keeps it busy between two reports, in the time that it takes to work off.
 const AIM: Duration = Duration::from_secs(1);
 /// About how long it takes to come back to that. It is well above the time from a report to its effect, or the rate would swing.
@@ -58,6 +61,8 @@ pub(super) struct Overloads {
     sizes: BTreeMap<SourceId, u64>,
     /// The sources that any view depends on, which are those of each shard.
     viewed: Vec<SourceId>,
+    /// When each source was last throttled, if that was lately.
+    throttled: BTreeMap<SourceId, Instant>,
 }
 
 /// How the lag of a copy has developed since it last kept up.
@@ -89,6 +94,12 @@ impl Overloads {
         self.viewed = BTreeSet::from_iter(views.flat_map(|view| view.sources.iter().copied())).into_iter().collect();
     }
 
+    /// These are in force, on the word of whichever replica leads.
+    pub(super) fn on_throttles(&mut self, now: Instant, throttles: &Throttles) {
+        self.throttled.retain(|_, at| now - *at < RELAPSE);
+        self.throttled.extend(throttles.keys().map(|&source| (source, now)));
+    }
+
     /// Takes a report from a node that lags by so much. `standing` is asked for only if that matters.
     pub(super) fn on_report(
         &mut self,
@@ -109,6 +120,8 @@ impl Overloads {
         let Some(standing) = standing(progress.cut) else { return };
         let mut backlog = earlier.unwrap_or_else(|| Backlog::new(now));
         backlog.is_waiting = report.waiting_for.is_some();
+        let was_throttled = |source| self.throttled.get(source).is_some_and(|&at| now - at < RELAPSE);
+        backlog.is_overloaded |= lag >= LAG_LIMIT && !backlog.is_waiting && sources.iter().any(was_throttled);
         backlog.extend(progress.cut, Sample { at: now, lag, standing }, sources);
         self.backlogs.insert(node, backlog);
     }

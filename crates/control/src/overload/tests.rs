@@ -64,6 +64,7 @@ impl Model {
         let mut done = 0;
         let second = |second| {
             let throttles = self.throttles();
+            self.overloads.on_throttles(self.now(), &throttles);
             let allowed = |source| throttles.get(&source).map_or(u64::MAX, |it| SECOND.div_duration_f64(*it) as u64);
             let taken = SOURCES.map(|source| offered[source.0].min(allowed(source)));
             self.write(taken);
@@ -103,6 +104,18 @@ fn the_throttle_ends_soon_after_the_overload() {
     let mut model = Model::new();
     let seconds = model.run([3000, 0, 0], |second| if second < 40 { 1000 } else { 100_000 }, 46);
     assert!(seconds[39].0[0] < 1100 && seconds[45].0[0] == 3000 && model.throttles().is_empty(), "{seconds:?}");
+}
+
+#[test]
+fn a_throttle_goes_on_with_a_leader_that_has_not_seen_the_lag_grow() {
+    let mut model = Model::new();
+    (0..30).for_each(|_| model.write([100; 3]));
+    model.overloads.on_throttles(model.now(), &Throttles::from([(SOURCES[0], SECOND)]));
+    for second in 1..3 {
+        model.write([10; 3]);
+        model.report((P, 0), 20 * second, None);
+    }
+    assert!(model.throttles().contains_key(&SOURCES[0]));
 }
 
 #[test]

@@ -224,11 +224,10 @@ impl Replica {
         if std::mem::take(&mut self.is_quiet) { outlet.set_quiet(self.log, false) } else { Ok(()) }
     }
 
-    /// Whether it rests, a cut has all of it, and it needs no tick for the sake of any mate but the `silent` ones.
+    /// Whether a cut has all of it, and it needs no tick for the sake of any mate but the `silent` ones. Housekeeping needs none.
     pub(crate) fn may_sleep(&self, me: NodeId, silent: &[NodeId]) -> bool {
         let is_settled = |mate: &NodeId| silent.contains(mate) || self.comparison.is_settled_with(*mate);
-        self.is_at_rest()
-            && !self.is_in_doubt()
+        !self.is_in_doubt()
             && self.boundaries.as_ref().is_some_and(|boundaries| self.head() <= boundaries.latest())
             && self.group.members.other_than(me).iter().all(is_settled)
     }
@@ -275,7 +274,7 @@ impl Replica {
         match request {
             Request::Write { batch, .. } => {
                 // A retry adds nothing to what has to be evaluated.
-                let not_before = if self.has_used_seq(&batch) {
+                let not_before = if self.has_used_seq(&batch, batch.count() - 1) {
                     Some(io.now())
                 } else {
                     self.requests.schedule(io.now(), batch.count(), batch.size())

@@ -89,15 +89,15 @@ impl Replica {
         let has_room = waiting.len() + coming.iter().map(|(_, count)| count).sum::<usize>() + count <= ALONE_BACKLOG;
         // Single transactions in flight are bounded by their connections.
         coming.extend((has_room && count > 1).then_some((reply_to, count)));
-        has_room || self.has_used_seq(batch)
+        has_room || self.has_used_seq(batch, 0)
     }
 
-    /// Such a write adds nothing to the backlog, however large it is.
-    pub(super) fn has_used_seq(&self, batch: &Batch) -> bool {
+    /// Whether the producer has used the `seq` of one of a batch's transactions, so that this adds nothing, however large it is.
+    pub(super) fn has_used_seq(&self, batch: &Batch, number: usize) -> bool {
         let (Some(key), Some(StateMachine::Source(source))) = (&batch.header().idempotency_key, self.machine()) else {
             return false;
         };
-        source.latest_write(&key.producer).is_some_and(|latest| latest.has_used(key.seq))
+        source.latest_write(&key.producer).is_some_and(|latest| latest.has_used(key.seq.saturating_add(number as u64)))
     }
 
     /// How far the log can be cut, for a sequencer that may know nothing of it.

@@ -55,7 +55,10 @@ impl LogServer {
         }
         let mut ticking = Vec::new();
         for (index, replica) in self.replicas.iter_mut().enumerate().filter(|(_, it)| !it.group.is_asleep()) {
-            if replica.group.is_drowsy(&self.silent_mates) && replica.may_sleep(self.me, &self.silent_mates) {
+            if replica.group.is_drowsy(&self.silent_mates)
+                && replica.is_at_rest()
+                && replica.may_sleep(self.me, &self.silent_mates)
+            {
                 replica.group.fall_asleep(&mut self.peers);
             } else {
                 self.resting.wake(index);

@@ -42,6 +42,7 @@ impl LogServer {
     }
 
     pub(super) fn set_throttles(&mut self, now: Instant, throttles: Throttles) {
+        self.cutter.iter_mut().for_each(|cutter| cutter.controller.on_throttles(now, &throttles));
         let LatestThrottles(before, _) = std::mem::replace(&mut self.throttles, LatestThrottles(throttles, now));
         for source in before.keys().chain(self.throttles.0.keys()) {
             if let Some(at) = self.find(Publisher::Source(*source)) {
