@@ -156,7 +156,7 @@ The header of each names the tests that must then fail.
 | The only Raft snapshot is at the floor. | `snapshotting-the-current-rows` | `replacing_all_three_disks_in_turn_loses_no_history_…` |
 | Writes are refused at a high-water mark, and the reserve lets the floor rise. | `leaving-no-reserve`, `filling-a-followers-disk`, `refusing-the-seal-on-a-full-disk` | `any_replicas_full_disk_refuses_writes_until_there_is_…`, `the_floor_rises_while_a_full_disk_refuses_writes` |
 | They are refused while a program's lag grows. | `writing-on-while-lag-grows` | `writes_are_refused_while_a_running_programs_lag_keeps_…` |
-| But not for one that is busy with a large cut, held back, or silent. | `refusing-writes-for-one-large-cut`, `refusing-writes-for-a-program-that-waits`, `refusing-writes-for-a-silent-program` | `no_write_is_refused_for_a_program_that_is_silent_held_…`, `writes_are_taken_again_once_an_overwhelmed_program_…` |
+| But not for one that is busy with a large cut, held back, or silent. | `refusing-writes-for-one-large-cut`, `refusing-writes-for-a-program-that-waits`, `refusing-writes-for-a-silent-program` | `no_write_is_delayed_for_a_program_that_is_silent_held_…`, `writes_are_taken_again_once_an_overwhelmed_program_…` |
 | A query is known by its registration, in streams, acknowledgements and failures. | `resuming-a-query-by-its-name`, `acknowledging-a-query-by-its-name`, `failing-a-query-by-its-name` | `a_cursor_is_refused_if_it_is_older_than_a_query_or_of_…`, `an_acknowledgement_moves_all_its_queries_or_none_and_…`, `a_query_is_known_by_its_registration_and_belongs_to_…` |
 | A gateway catches up with the registry's read index, or answers `503`. | `reading-at-a-deposed-leader`, `reading-below-the-read-index`, `watching-ahead-of-the-registry` | `a_leader_that_has_been_deposed_unawares_answers_no_lookup`, `a_leader_that_is_still_replaying_answers_no_lookup`, `a_query_that_is_made_or_deleted_at_one_gateway_is_…`, simulation |
 | No view, public ones included, is applied beyond its tenant's cut. | `applying-a-view-beyond-its-tenants-cut`, `applying-a-public-view-beyond-its-tenants-cut`, `applying-a-view-beyond-the-registry` | `a_lagging_view_holds_back_the_tenants_that_read_it_…`, `no_tenant_is_ahead_of_the_registry` |

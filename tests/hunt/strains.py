@@ -190,12 +190,20 @@ def overload():
     with Hosts(numbers("item(x) :- n(x), i = range(0, 3000000), (i * x) % 3000001 = x % 3000001.")) as cluster:
         cluster.register("t", "q", ITEMS)
         subscriber, writer = Subscriber(cluster, "tenant:t", "q"), Counting(cluster, 0.03)
+
+        def backlog():
+            return writer.position - max([0] + [event["positions"]["s"] for event, _ in subscriber.states()])
+
         with Loops(writer.write):
             expect(
                 "H16",
                 wait_for(lambda: "\ncutwater_overloaded 1" in cluster.once("monitor", "GET", "/metrics")[1], 90),
                 "no write is throttled",
             )
+            # A position takes the program longer than the writer's pause, so without a throttle this only grows.
+            peak = backlog()
+            time.sleep(3)
+            expect("H16", wait_for(lambda: backlog() < peak, 90), "the backlog does not shrink")
             with Loops(cluster.fault):
                 time.sleep(SECONDS)
         writer.judge(subscriber)

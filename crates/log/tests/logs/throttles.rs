@@ -92,10 +92,16 @@ fn a_throttle_lapses_when_the_cut_log_has_no_leader() {
 }
 
 #[test]
-fn no_write_is_refused_for_a_program_that_is_silent_held_back_or_busy_with_large_cuts() {
+fn no_write_is_delayed_for_a_program_that_is_silent_held_back_or_busy_with_large_cuts() {
     let held_back = program(Some(Publisher::Cuts), |latest| Cut(latest.0 / 2));
-    let one_large_cut_after_another = program(None, |latest| Cut(latest.0 / 400));
+    let one_large_cut_after_another = program(None, |latest| Cut(latest.0 / 200));
     for report_script in [Box::new(|_| None), held_back, one_large_cut_after_another] {
-        assert!(!refuses(&mut cluster_with(report_script)));
+        let mut cluster = cluster_with(report_script);
+        for _ in 0..600 {
+            let write = cluster.send_write(HOT, 0);
+            cluster.world.run_for(SECOND / 10);
+            assert!(matches!(cluster.client().replies.get(&write), Some(Reply::Written(..))));
+        }
+        assert!(cluster.status().throttles.is_empty());
     }
 }
