@@ -366,11 +366,12 @@ export class Client {
     let replay = options.after === ACKED ? { replay: "true" } : undefined;
     for (let resumes = false; ; resumes = true) {
       const partial = options.partial ? PARTIAL : undefined;
-      const parameters = { ...fixed, moved: "ok", ...partial, ...start, ...replay, ...acknowledger?.parameters() };
+      const parameters = { ...fixed, ...partial, ...start, ...replay, ...acknowledger?.parameters() };
       const path = `${target}?${new URLSearchParams(parameters)}`;
       const asked = performance.now();
       const onOpened = (response: Response) => acknowledger?.onOpened(response, asked);
-      const stream = this.#gateways.stream({ method: "GET", path, signal: options.signal, resumes }, onOpened);
+      const accept = "text/event-stream; positions=moved";
+      const stream = this.#gateways.stream({ method: "GET", path, accept, signal: options.signal, resumes }, onOpened);
       const vector = new Vector();
       try {
         for await (const { event, id, data } of readEvents(stream)) {

@@ -42,6 +42,7 @@ export interface Call {
   /** Below `/v1/`. */
   path: string;
   body?: { type: string; text: string };
+  accept?: string;
   signal?: AbortSignal | undefined;
   /** The header for all its attempts, if the caller has already waited for a token. */
   authorization?: string;
@@ -170,6 +171,7 @@ export class Gateways {
     for (let attempts = 1, untrusted = 0; ; attempts++) {
       const authorization = call.authorization ?? (await this.authorization());
       const headers = new Headers({ authorization, ...(call.body && { "content-type": call.body.type }) });
+      if (call.accept) headers.set("accept", call.accept);
       this.#throwIfCancelled(call);
       const attempt = new Attempt(call.signal);
       const gateway = this.#health.acquire(attempt);

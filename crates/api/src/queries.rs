@@ -96,7 +96,7 @@ pub struct Event {
     /// Its cut.
     #[serde(flatten)]
     pub cut_info: CutInfo,
-    /// Only with `moved=ok`: whether its positions and its history leave out the sources that are as in the event before it.
+    /// Only if `positions=moved` is accepted: whether its positions and its history leave out the sources that are as in the event before it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub moved: bool,
     /// Whether it stands for several diffs that are no longer kept apart.

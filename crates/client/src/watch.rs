@@ -240,7 +240,8 @@ impl<'a> Watch<'a> {
                 None => request.query(&[("queries", self.queries.join(","))]),
             };
             let request = request.query(&[("replay", self.is_replay.then_some(true))]);
-            let request = request.query(&[("moved", self.takes_moved.then_some("ok"))]);
+            let request =
+                if self.takes_moved { request.header("accept", "text/event-stream; positions=moved") } else { request };
             match &self.start {
                 Start::Snapshot(at_least) => request.query(&client.snapshot_parameters(at_least)),
                 Start::After(cursor) | Start::Replay(cursor) => {

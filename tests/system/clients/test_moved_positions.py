@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from urllib.request import Request, urlopen
 
 import pytest
 from cutwater import Client
@@ -30,8 +31,10 @@ def written():
         yield cluster, cursor, diffs(raw(cluster, f"after={cursor}"))
 
 
-def raw(cluster, parameters):
-    return (data for _, _, data in events(cluster.send("tenant:t", "GET", f"/v1/watch?queries=q&{parameters}")))
+def raw(cluster, parameters, accept="text/event-stream"):
+    headers = {"Authorization": f"Bearer {cluster.token('tenant:t')}", "Accept": accept}
+    response = urlopen(Request(f"{cluster.urls()[0]}/v1/watch?queries=q&{parameters}", headers=headers), timeout=40)
+    return (data for _, _, data in events(response))
 
 
 def diffs(stream):
@@ -46,7 +49,7 @@ def stamps(documents):
 def test_only_a_stream_that_asks_for_it_lacks_positions(written):
     cluster, cursor, whole = written
     assert all(set(event["positions"]) == set(SOURCES) and "moved" not in event for event in whole)
-    _, *later = diffs(raw(cluster, f"after={cursor}&moved=ok"))
+    _, *later = diffs(raw(cluster, f"after={cursor}", "text/event-stream; positions=moved"))
     assert [(it["moved"], it["positions"]) for it in later] == [(True, {"s17": 1}), (True, {"s3": 2})]
 
 

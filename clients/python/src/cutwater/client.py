@@ -333,7 +333,7 @@ class Client:
         # The caller may have applied events that were never acknowledged.
         replay = {"replay": "true"} if last_change == ACKED else {}
         while True:
-            parameters = fixed | {"moved": "ok"} | start | replay | (acknowledger.parameters() if acknowledger else {})
+            parameters = fixed | start | replay | (acknowledger.parameters() if acknowledger else {})
             asked = time.monotonic()
             waits = "after" not in start and ("at_least" in start or "stale" not in start)
             with self._gateways.stream(

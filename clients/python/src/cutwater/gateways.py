@@ -127,7 +127,7 @@ class Gateways:
         If the gateway `waits` for a cut, it may take as long to begin as for an answer.
         If it `resumes` one, a `429` passes: a gateway's streams all come at once, and a lost one counts for a while.
         """
-        within = ANSWER_WITHIN if waits else silence
+        within, parts["headers"] = ANSWER_WITHIN if waits else silence, {"Accept": "text/event-stream; positions=moved"}
         gateway, response = self._persist("GET", path, True, within, parts, Doubt(), self.patience, resumes)
         response.request.extensions["timeout"]["read"] = silence
         opened = time.monotonic()

@@ -52,7 +52,7 @@ pub(super) struct AnswerParameters {
     partial: Option<Consent>,
 }
 
-/// The one value of the parameters `stale`, `partial` and `moved`.
+/// The one value of the parameters `stale` and `partial`.
 #[derive(Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 enum Consent {
@@ -129,9 +129,6 @@ pub(super) struct StreamParameters {
     /// The queries must keep tenants apart. For a tenant it changes nothing.
     #[param(inline)]
     partial: Option<Consent>,
-    /// With `ok`, an event may leave out the positions that are as in the one before it. It then has `"moved": true`.
-    #[param(inline)]
-    moved: Option<Consent>,
     /// After this many milliseconds without an event, an advance of the cut is sent as `progress`.
     #[param(minimum = 10, default = 1000)]
     progress_ms: Option<u64>,
@@ -239,7 +236,7 @@ impl StreamParameters {
             watch,
             coding: gzip::Coding::accepted_by(&headers),
             carries_since,
-            takes_moved: self.moved.is_some(),
+            takes_moved: accepts_moved(&headers),
             scope,
         })
     }
@@ -261,6 +258,12 @@ impl StreamParameters {
             }
         }))
     }
+}
+
+/// Whether an event may leave out the positions that are as in the one before it. This is no parameter, which earlier versions would refuse.
+fn accepts_moved(headers: &HeaderMap) -> bool {
+    let values = headers.get_all(header::ACCEPT).iter().filter_map(|value| value.to_str().ok());
+    values.flat_map(|value| value.split([',', ';'])).any(|part| part.trim().eq_ignore_ascii_case("positions=moved"))
 }
 
 pub(super) async fn respond(
