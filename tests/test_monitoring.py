@@ -62,6 +62,7 @@ def test_the_metrics_pass_promtool_and_are_those_that_the_guide_and_the_rules_na
     with_relays = {"skipped_cuts_total"}  # system/programs/test_relays.py
     with_subscriptions = {"subscription_lag_seconds", "subscription_held"}  # system/subscriptions
     at_times = with_subscriptions | with_flags | after_a_failure | under_a_ulimit | during_a_hold | with_relays
+    at_times |= {"archive_lag_seconds", "archive_gaps_total", "archive_writes_lost"}  # system/archive
     assert documented == served | {f"cutwater_{name}" for name in at_times}
     used = re.findall(METRIC, (FILES / "alerts.yml").read_text())
     assert {re.sub("_(bucket|count)$", "", name) for name in used} <= documented

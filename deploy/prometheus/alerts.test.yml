@@ -270,6 +270,24 @@ tests:
           - { labels: '{alertname="CutwaterSubscriptionHeld"}', value: 1 }
           - { labels: '{alertname="CutwaterSubscriptionLags"}', value: 1 }
 
+  - name: "an archive lags, has a gap, or has what the cluster lacks"
+    interval: 1m
+    input_series:
+      - series: 'cutwater_archive_lag_seconds{job="cutwater", instance="a", archive="s3://b"}'
+        values: 2x9 60+60x30
+      - series: 'cutwater_archive_gaps_total{job="cutwater", instance="a", archive="s3://b"}'
+        values: 1x9 2x30
+      - series: 'cutwater_archive_writes_lost{job="cutwater", instance="a", archive="s3://b"}'
+        values: 0x9 1x30
+    promql_expr_test:
+      - { eval_time: 9m, expr: *firing, exp_samples: [] }
+      - eval_time: 12m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="CutwaterArchiveGap"}', value: 1 }
+          - { labels: '{alertname="CutwaterArchiveLags"}', value: 1 }
+          - { labels: '{alertname="CutwaterWritesLost"}', value: 1 }
+
   - name: "a tenant waits"
     interval: 1m
     input_series:

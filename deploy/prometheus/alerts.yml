@@ -214,6 +214,31 @@ groups:
           description: "Nothing is acted on until it is released."
           runbook: "docs/operations.md#when-a-subscription-lags"
 
+      - alert: CutwaterArchiveLags
+        expr: max by (job, archive) (cutwater_archive_lag_seconds) > 30
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The archive {{ $labels.archive }} is {{ $value | humanizeDuration }} behind"
+          description: "The loss of all hosts would lose that much. Look at the archiver's log."
+          runbook: "docs/archive.md#when-the-archive-lags"
+
+      - alert: CutwaterArchiveGap
+        expr: max by (job, archive) (increase(cutwater_archive_gaps_total[15m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The archive {{ $labels.archive }} has a new gap"
+          description: "No time within it can be restored or asked about."
+          runbook: "docs/archive.md#when-the-archive-lags"
+
+      - alert: CutwaterWritesLost
+        expr: max by (job, archive) (cutwater_archive_writes_lost) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "Writes were lost: the archive {{ $labels.archive }} has cuts that the cluster lacks"
+          description: "To get them back, run `cutwater restore --archive {{ $labels.archive }}` into empty folders."
+          runbook: "docs/archive.md#when-the-cluster-lacks-what-the-archive-has"
+
       - alert: CutwaterIdentityProviderDown
         expr: max by (job) (cutwater_identity_provider_up) == 0
         for: 10m

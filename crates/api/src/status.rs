@@ -36,6 +36,9 @@ pub struct Status {
     /// The running hosts that know of a history which the cluster has lost, as it has gone on from older folders. Left out if there are none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost_history_on: Vec<String>,
+    /// The archives that follow the cluster, or have done so. Left out if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub archives: Vec<Archive>,
     /// The number of the revision that is in force.
     pub revision: u64,
     /// The revision that is being built, if any.
@@ -79,6 +82,36 @@ pub struct Status {
     pub programs: Vec<Program>,
     /// Every view.
     pub views: Vec<ViewStatus>,
+}
+
+/// An archive, as its archiver has last described it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Archive {
+    /// Where it is.
+    pub url: String,
+    /// Whether the cluster may add to it.
+    pub state: ArchiveState,
+    /// Its last cut.
+    pub cut: u64,
+    /// When that was taken.
+    #[schema(format = DateTime)]
+    pub time: String,
+    /// A restore from it would lack the writes of so many milliseconds at most.
+    pub lag_ms: u64,
+    /// How often it has had to begin anew, with a gap.
+    pub gaps: u64,
+}
+
+/// What a cluster is to an archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ArchiveState {
+    /// The cluster's cuts go into it.
+    Following,
+    /// It has been restored, and takes no more of this cluster.
+    Replaced,
+    /// It has cuts that the cluster lacks, and takes no more.
+    WritesLost,
 }
 
 /// A machine.

@@ -9,6 +9,7 @@
 mod output;
 
 mod allocator;
+mod archive;
 mod backup_target;
 mod check;
 mod data_dir;
@@ -81,6 +82,7 @@ enum Command {
     Apply(remote::Apply),
     Rollback(remote::Rollback),
     Backup(remote::TakeBackup),
+    Archive(archive::Archive),
     Restore(restore::Restore),
     Reseal(reseal::Reseal),
     DoWithout(do_without::DoWithout),
@@ -155,6 +157,7 @@ impl Command {
             Command::Apply(apply) => apply.run(),
             Command::Rollback(rollback) => rollback.run(),
             Command::Backup(backup) => backup.run(),
+            Command::Archive(archive) => archive.run(),
             Command::Restore(restore) => restore.run(),
             Command::Reseal(reseal) => reseal.run(),
             Command::DoWithout(do_without) => do_without.run(),

@@ -37,6 +37,8 @@ impl Logging {
         let filter: Targets = filter.parse().expect("a filter that the command line has checked");
         // At `info` this library logs every message to Postgres.
         let filter = filter.with_target("pg_walstream", tracing::Level::WARN);
+        // This one quotes its errors whole, and a store's may have credentials.
+        let filter = filter.with_target("object_store", tracing::level_filters::LevelFilter::OFF);
         // The span that names a node is kept whatever the filter.
         tracing_subscriber::registry()
             .with(lines)

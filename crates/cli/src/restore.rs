@@ -4,6 +4,7 @@
 //! folder. `up` makes this host's logs from it, and removes it before any node starts. If that is interrupted, it begins anew.
 
 use std::{
+    fmt::Display,
     fs,
     fs::File,
     io::{self, BufReader, ErrorKind, Read, Seek},
@@ -12,19 +13,25 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use cutwater_log::Backup;
+use cutwater_archive::Archive;
+use cutwater_log::{Backup, Summary};
 use cutwater_membership::Origin;
+use cutwater_protocol::format_time;
 use cutwater_runtime::{Disk, process::FileDisk};
 use cutwater_topology::{Catalog, Network, NodeKind};
+use serde_json::json;
 
 use crate::{
     Listing,
+    archive::parse_time,
     backup_target::{STANDARD_STREAM, verify},
     data_dir::DataDir,
     init::PERMIT,
     plan::PlacementFlags,
 };
 
+/// How the name of the folder begins in which an archive is replayed.
+const SCRATCH: &str = ".restoring.rows";
 /// What a restore undoes that no client would notice.
 const NOTICE: &str = "\
 tokens that were revoked after this backup are valid again: repeat each later `cutwater revoke`
@@ -33,11 +40,21 @@ the hosts, the retention and the numbers of shards and gateways will be those of
 
 /// Put a backup into an empty folder, from which `up` then starts a new cluster
 ///
-/// For several hosts, restore the same backup on each. They need not be the hosts that the backup was taken on.
+/// For several hosts, restore the same backup or archive on each. They need not be the hosts that it was taken on.
 #[derive(clap::Args)]
 pub struct Restore {
     /// What `cutwater backup` has saved, or `-` for the standard input
-    file: PathBuf,
+    #[arg(required_unless_present = "archive", conflicts_with_all = ["archive", "at", "as_copy"])]
+    file: Option<PathBuf>,
+    /// Restore from what `cutwater archive` has stored there. The old cluster can then add nothing to it
+    #[arg(long, value_name = "URL")]
+    archive: Option<String>,
+    /// Restore the archive's last cut at or before this time, as in 2027-01-04T09:30:00Z [default: its last cut]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    at: Option<u64>,
+    /// Only read the archive, and leave it to the cluster that it has. This is for a rehearsal
+    #[arg(long)]
+    as_copy: bool,
     /// The new cluster's data folder on this host
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
@@ -52,29 +69,51 @@ impl Restore {
             }
         };
         ensure!(is_empty, "{} is not empty: restore into another folder", self.data.display());
-        let mut file = self.open().with_context(|| format!("cannot read {}", self.file.display()))?;
-        let summary = verify(&file).with_context(|| format!("{} cannot be restored", self.file.display()))?;
+        match (&self.file, &self.archive) {
+            (Some(path), _) => {
+                let file = self.open(path).with_context(|| format!("cannot read {}", path.display()))?;
+                let summary = self.save(file, &path.display())?;
+                crate::report_json(&summary)
+            }
+            (None, url) => {
+                let archive = Archive::open(url.as_deref().expect("a file or an archive"))?;
+                let scratch = tempfile::Builder::new().prefix(SCRATCH).tempdir_in(self.nearest_folder())?;
+                let mut file = tempfile::tempfile_in(self.nearest_folder())?;
+                archive.restore(self.at, self.as_copy, scratch.path(), &mut file)?;
+                drop(scratch);
+                file.rewind()?;
+                let Summary { cut, revision, point } = self.save(file, &archive.name())?;
+                crate::report_json(&json!({"cut": cut, "revision": revision, "time": format_time(point.time)}))
+            }
+        }
+    }
+
+    fn save(&self, mut file: File, name: &dyn Display) -> Result<Summary> {
+        let summary = verify(&file).with_context(|| format!("{name} cannot be restored"))?;
         file.rewind()?;
         let data = DataDir::make(&self.data)?;
         let _lock = data.lock()?;
         data.save_backup(file)?;
         tell!("{NOTICE}");
-        crate::report_json(&summary)
+        Ok(summary)
     }
 
     /// The backup is read twice, so a stream is first copied to a nameless file on the data folder's disk.
-    fn open(&self) -> io::Result<File> {
-        let mut stream: Box<dyn Read> = if self.file == Path::new(STANDARD_STREAM) {
+    fn open(&self, path: &Path) -> io::Result<File> {
+        let mut stream: Box<dyn Read> = if path == Path::new(STANDARD_STREAM) {
             Box::new(io::stdin())
-        } else if self.file.is_file() {
-            return File::open(&self.file);
+        } else if path.is_file() {
+            return File::open(path);
         } else {
-            Box::new(File::open(&self.file)?)
+            Box::new(File::open(path)?)
         };
-        let folder = self.data.ancestors().find(|folder| folder.is_dir()).unwrap_or(Path::new("."));
-        let mut copy = tempfile::tempfile_in(folder)?;
+        let mut copy = tempfile::tempfile_in(self.nearest_folder())?;
         io::copy(&mut stream, &mut copy)?;
         copy.rewind().map(|()| copy)
+    }
+
+    fn nearest_folder(&self) -> &Path {
+        self.data.ancestors().find(|folder| folder.is_dir()).unwrap_or(Path::new("."))
     }
 }
 
@@ -82,7 +121,7 @@ impl Restore {
 /// was interrupted.
 fn is_no_data(entry: fs::DirEntry) -> bool {
     ["secret", "up.lock", "lost+found", ".restoring.draft"].iter().any(|name| entry.file_name() == *name)
-        || entry.file_name().as_encoded_bytes().starts_with(PERMIT.as_bytes())
+        || [PERMIT, SCRATCH].iter().any(|start| entry.file_name().as_encoded_bytes().starts_with(start.as_bytes()))
 }
 
 /// A backup in a data folder, of which `up` has yet to make the logs.

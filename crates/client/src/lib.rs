@@ -22,7 +22,8 @@ mod writes;
 use std::{
     cell::{Cell, RefCell},
     collections::BTreeMap,
-    io,
+    fs, io,
+    path::{Path, PathBuf},
     sync::Arc,
     thread,
     time::{Duration, Instant, SystemTime},
@@ -76,12 +77,16 @@ const EXCUSES: usize = 4;
 const TOKEN_TTL: Duration = Duration::from_secs(3600);
 /// The same for a backup, which ends with its token and cannot be resumed.
 const BACKUP_TOKEN_TTL: Duration = Duration::from_secs(24 * 3600);
+/// For how long a token's file may be missing or empty.
+const TOKEN_FILE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How a client proves who it is.
 #[derive(Clone)]
 pub enum Credential {
     /// A token that someone else has signed.
     Token(String),
+    /// A file with such a token. It is read for each request, so that the token can be renewed.
+    TokenFile(PathBuf),
     /// The cluster's secret, with which the client signs its own tokens for this subject.
     Secret(Vec<u8>, Subject),
 }
@@ -127,9 +132,26 @@ impl Credential {
     fn token(&self, generation: u64, ttl: Duration) -> Result<String, Error> {
         match self {
             Credential::Token(token) => Ok(token.clone()),
+            Credential::TokenFile(path) => read_token(path),
             Credential::Secret(secret, subject) => mint_own(secret, subject, generation, SystemTime::now() + ttl)
                 .map_err(|error| Error::Unusable(error.to_string())),
         }
+    }
+}
+
+/// A file that is being rewritten is missing or empty for a moment.
+fn read_token(path: &Path) -> Result<String, Error> {
+    let began = Instant::now();
+    loop {
+        let why = match fs::read_to_string(path) {
+            Ok(text) if !text.trim().is_empty() => return Ok(text.trim().to_owned()),
+            Ok(_) => "it is empty".to_owned(),
+            Err(error) => error.to_string(),
+        };
+        if began.elapsed() >= TOKEN_FILE_TIMEOUT {
+            return Err(Error::Unusable(format!("cannot read a token from {}: {why}", path.display())));
+        }
+        thread::sleep(RETRY_INTERVAL);
     }
 }
 
@@ -204,6 +226,7 @@ impl Client {
             let builder = reqwest::Client::builder()
                 .user_agent(cutwater_api::USER_AGENT)
                 .no_proxy()
+                .http1_only()
                 .connect_timeout(CONNECT_TIMEOUT);
             let builder = builder.redirect(Policy::none());
             // The system's certificates are slow to load, and a small machine may have none.
@@ -441,6 +464,11 @@ impl Client {
             let Some(chunk) = chunk.map_err(|reason| attempt.unavailable(reason))? else { return Ok(()) };
             file.write_all(&chunk).map_err(|error| Error::Unusable(error.to_string()))?;
         }
+    }
+
+    /// Sends a request of `cutwater archive`, and gives the response. Both are opaque here.
+    pub fn call_for_archive(&self, request: Bytes) -> Result<Bytes, Error> {
+        self.call(Method::POST, &["archive"], |builder| builder.body(request.clone()))
     }
 
     /// The first `seq` for a write of so many transactions.

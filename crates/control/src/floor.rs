@@ -50,6 +50,8 @@ pub(super) struct Floor {
     published: Cut,
     /// The earliest hold that each replica has last reported, and when. These are not repeated, or they would never end.
     peer_holds: BTreeMap<NodeId, (Cut, Instant)>,
+    /// At the leader: where it waits for an [archive](super::archives).
+    pub(super) archived: Option<Cut>,
 }
 
 impl Floor {
@@ -72,6 +74,7 @@ impl Floor {
             confirmed: Cut(0),
             published: Cut(0),
             peer_holds: BTreeMap::new(),
+            archived: None,
         }
     }
 
@@ -136,9 +139,13 @@ impl Floor {
         self.ages.sync_holds(io);
     }
 
+    pub(super) fn is_sample_due(&self, now: Instant) -> bool {
+        now >= self.next_sample
+    }
+
     /// Takes a sample if one is due, and returns whether it did.
     pub(super) fn sample(&mut self, disk: &dyn Disk, now: Instant, health: &Health, cuts: &Cuts) -> bool {
-        if now < self.next_sample {
+        if !self.is_sample_due(now) {
             return false;
         }
         (self.next_sample, self.published) = (now + INTERVAL, cuts.floor);
@@ -187,7 +194,8 @@ impl Floor {
         } else {
             // A replica that has been down for long may bring back a hold that the floor has passed.
             let held = self.peer_holds.values().filter(|&&(cut, at)| cut >= current && now - at < PEER_HOLD);
-            self.highest(now, health).map(|highest| held.map(|&(cut, _)| cut).fold(highest, Cut::min))
+            let held = held.map(|&(cut, _)| cut).chain(self.archived);
+            self.highest(now, health).map(|highest| held.fold(highest, Cut::min))
         };
         if let Some(cut) = chosen {
             (self.candidate, self.sealed) = (cut, self.sealed.max(cut));

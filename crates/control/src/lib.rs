@@ -2,7 +2,7 @@
 //!
 //! | module | what it decides | how that takes effect |
 //! |---|---|---|
-//! | `floor`, `ages` | when history may be dropped | in a cut |
+//! | `floor`, `ages`, `archives` | when history may be dropped | in a cut |
 //! | `overload` | which sources are throttled, and to what rate | in a message to their servers |
 //! | `gaps`, `ulimits`, `predecessors` | where a failed program's gap begins and ends | in a cut |
 //! | `hosts`, `moves` | which nodes move, and where to | in a catalog |
@@ -13,6 +13,7 @@
 //! It runs beside all three replicas of the cut log, so that a new leader starts with all that the old one knew.
 
 mod ages;
+mod archives;
 mod declarations;
 mod fences;
 mod floor;
@@ -32,17 +33,20 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cutwater_log_client::Client;
 use cutwater_protocol::{
-    Cut, Epoch,
+    ClusterId, Cut, Epoch,
     catalog::{HostReport, ProbeResult},
-    log::{Reply, Status, Throttles},
+    log::{
+        Reply, Status, Throttles,
+        archive::{ArchiveChange, Archives},
+    },
     report::{FloorHold, Progress, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
 use cutwater_sequencer::{Begins, Cuts, Phase, Sequencer, Signals};
 use cutwater_topology::{Catalog, Node, NodeKind, Publisher};
 
-pub use self::{floor::FLOOR_STEPS, overload::Standing};
 use self::{
+    archives::PendingChanges,
     floor::Floor,
     gaps::GapKeeper,
     health::Health,
@@ -52,6 +56,7 @@ use self::{
     probes::Probes,
     rollout::Rollout,
 };
+pub use self::{floor::FLOOR_STEPS, overload::Standing};
 
 /// One replica's controller.
 pub struct Controller {
@@ -68,6 +73,7 @@ pub struct Controller {
     /// `None` until the first cut.
     floor: Option<Floor>,
     gaps: GapKeeper,
+    archive_changes: PendingChanges,
 }
 
 impl Controller {
@@ -84,6 +90,7 @@ impl Controller {
             probes: Probes::default(),
             floor: None,
             gaps: GapKeeper::new(io.now()),
+            archive_changes: PendingChanges::default(),
         };
         controller.reconfigure(catalog);
         controller
@@ -214,6 +221,28 @@ impl Controller {
         }
     }
 
+    /// The reply to [`Request::Archives`](cutwater_protocol::log::Request::Archives).
+    pub fn archives(&mut self, cluster: ClusterId, cuts: &Cuts, change: Option<ArchiveChange>) -> Reply {
+        change.into_iter().for_each(|change| self.archive_changes.add(change));
+        Reply::Archives(Archives { cluster, time: cuts.time, floor: cuts.floor, notes: cuts.archives.clone() })
+    }
+
+    /// The cut at which the floor waits for an archive.
+    fn held_for_archives(&self, now: Instant, cuts: &Cuts) -> Option<Cut> {
+        archives::held(cuts).filter(|_| {
+            let (catalog, hosts) = (&self.rollout.catalog, &self.mover.hosts);
+            let disks =
+                || catalog.layout.nodes.keys().filter_map(|&id| Some(hosts.seen(now, &catalog.layout, id)?.disk));
+            let is_up = |host: &&String| {
+                catalog.layout.nodes_on(host).any(|(id, _)| hosts.seen(now, &catalog.layout, id).is_some())
+            };
+            let of_hosts =
+                catalog.layout.hosts.iter().map(|it| &it.host.name).filter(is_up).filter_map(|it| hosts.free_bytes(it));
+            let needed = disks().map(|disk| disk.needed).max().unwrap_or(0);
+            archives::has_room(&catalog.network().limits, of_hosts.chain(disks().filter_map(|it| it.available)), needed)
+        })
+    }
+
     /// The reply to [`Request::Status`](cutwater_protocol::log::Request::Status).
     pub fn status(
         &self,
@@ -257,6 +286,7 @@ impl Controller {
             gaps: cuts.failed.iter().map(|(&program, failed)| (program, failed.gaps.clone())).collect(),
             nodes,
             hosts: self.mover.hosts.statuses(now),
+            archives: cuts.archives.clone(),
             retention: self.retention,
         }))
     }
@@ -278,6 +308,7 @@ impl Controller {
             }
             _ => {
                 self.gaps.follow();
+                self.archive_changes = PendingChanges::default();
                 self.mover.follow(io.now(), &self.rollout.catalog.layout, cuts.cut);
             }
         }
@@ -315,14 +346,23 @@ impl Controller {
     /// What the cut after these is to carry.
     pub fn signals(&mut self, now: Instant, cuts: &Cuts) -> Signals<impl FnOnce(&mut dyn Io) -> Begins> {
         let floor = self.next_floor(now, cuts);
-        Signals { floor, take_verdict: |io: &mut dyn Io| self.gaps.take_verdict(io) }
+        let take_verdict = move |io: &mut dyn Io| match self.gaps.take_verdict(io) {
+            Begins::Nothing => self.archive_changes.take(cuts),
+            verdict => verdict,
+        };
+        Signals { floor, take_verdict }
     }
 
     fn advance_floor(&mut self, io: &mut dyn Io, epoch: Epoch, cuts: &Cuts, leads: bool) {
         if self.floor.as_ref().is_some_and(|floor| floor.epoch() != epoch) {
             self.floor = None;
         }
+        let is_due = leads && self.floor.as_ref().is_none_or(|floor| floor.is_sample_due(io.now()));
+        let archived = is_due.then(|| self.held_for_archives(io.now(), cuts)).flatten();
         let floor = self.floor.get_or_insert_with(|| Floor::new(&*io.disk(), io.now(), self.retention, epoch));
+        if is_due {
+            floor.archived = archived;
+        }
         while let Some((sealed, reply)) = self.client.take_reply() {
             floor.on_seal_reply(sealed, &reply);
         }

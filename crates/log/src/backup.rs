@@ -20,6 +20,7 @@ use cutwater_protocol::{
     catalog::{CatalogChange, StoredCatalog},
     log::{
         Command,
+        archive::Point,
         backup::{Header, MAGIC},
     },
 };
@@ -30,7 +31,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     heap::Heap,
-    machine::{Begins, CutEntry, Effects, Head, LogEntry, State, StateMachine, encode_entry},
+    machine::{Begins, CutEntry, Cuts, Effects, Head, LogEntry, State, StateMachine, encode_entry},
     startup::name,
     storage::{Assembler, EntryRange, LogFiles, LogStore, Page, Snapshot, Unreadable, read_unpaged},
 };
@@ -79,20 +80,30 @@ impl<R: Read> Backup<R> {
             return Err(invalid(format!("it is of format {format}, and this version reads none after {FORMAT}")));
         }
         let (header, registry): (Header, _) = (read_value(&mut reader)?, read_state(&mut reader)?);
-        let StateMachine::Registry(machine) = &registry.machine else { return Err(invalid("it has no registry")) };
-        let StoredCatalog { tag, bytes, .. } = &machine.catalog.stored;
-        let mut catalog =
-            Catalog::decode(if tag.version == 0 { &header.catalog } else { bytes }, None).map_err(invalid)?;
-        catalog.version = tag.version;
+        let catalog = catalog_of(&registry, &header)?;
         catalog.check_meaning(format).map_err(invalid)?;
         Ok(Backup { catalog, header, registry, reader })
     }
 
     /// Reads it to its end, and checks that it is whole, that every state decodes, and that all are of one cut.
     pub fn verify(mut self) -> io::Result<Summary> {
-        self.read_rest(|_| Vec::new())?;
-        let present = self.catalog.present();
-        Ok(Summary { cut: self.header.at.1.0, revision: present.number })
+        let (cuts, _) = self.read_rest(|_, reader| Ok(read_log(reader, Vec::new, || None)?.map(|it| it.head)))?;
+        let point = point_of(&cuts)?;
+        Ok(Summary { cut: self.header.at.1.0, revision: self.catalog.present().number, point })
+    }
+
+    /// Reads it to its end, and gives its header and each log's state. A source's rows go into a new heap.
+    pub(crate) fn load(
+        mut self,
+        mut heap: impl FnMut(Publisher) -> Heap,
+    ) -> io::Result<(Header, BTreeMap<Publisher, State>)> {
+        let mut states = BTreeMap::new();
+        let (cuts, _) = self.read_rest(|log, reader| {
+            let state = read_log(reader, Vec::new, || Some(heap(log)))?;
+            Ok(state.map(|state| states.entry(log).or_insert(state).head))
+        })?;
+        states.extend([(Publisher::Registry, self.registry), (Publisher::Cuts, cuts)]);
+        Ok((self.header, states))
     }
 
     /// Writes each log to the disks that are to have a replica of it here, which must be empty. The `catalog` is one from
@@ -103,30 +114,31 @@ impl<R: Read> Backup<R> {
                 disks_of(log).into_iter().map(|disk| NewReplica::new(LogFiles::new(disk, name(catalog, log)))),
             )
         };
-        let write =
-            |log, state: State| copy_pages(state.into_image().into_pages(catalog.format), &mut replicas(log)).map(drop);
-        let (mut cuts, mut heads) = self.read_rest(replicas)?;
+        let write = |log, state: State| {
+            copy_pages(state.into_image().into_pages(catalog.format), &mut replicas(log), || None).map(drop)
+        };
+        let copy = |log, reader: &mut R| Ok(read_log(reader, || replicas(log), || None)?.map(|state| state.head));
+        let (mut cuts, mut heads) = self.read_rest(copy)?;
         append(&mut self.registry, &Command::SetCatalog(CatalogChange::to(catalog)));
         heads.push((slot(Publisher::Registry), self.registry.head));
-        // The new cluster uses versions of the catalog again.
+        // The new cluster uses versions of the catalog again, and no archive follows it yet.
         if let StateMachine::Cuts(cuts) = &mut cuts.machine {
             cuts.required_catalog = 0;
+            cuts.archives.clear();
         }
         append(&mut cuts, &CutEntry { begins: Begins::Epoch(self.header.id), heads, ..CutEntry::default() });
         write(Publisher::Registry, self.registry)?;
         write(Publisher::Cuts, cuts)
     }
 
-    /// Copies each source to its new replicas, and returns the cut log's state, with the slots and heads of the logs that end elsewhere than it says.
+    /// Has each source's pages read, which gives its head if it has any. Returns the cut log's state, with the slots and heads of the logs that end elsewhere than it says.
     fn read_rest(
         &mut self,
-        replicas: impl Fn(Publisher) -> Vec<NewReplica>,
+        mut read_source: impl FnMut(Publisher, &mut R) -> io::Result<Option<Head>>,
     ) -> io::Result<(State, Vec<(usize, Head)>)> {
         let mut saved = BTreeMap::from([(slot(Publisher::Registry), self.registry.head)]);
         for log in (0..self.header.sources).map(SourceId).map(Publisher::Source) {
-            if let Some(state) = read_log(&mut self.reader, || replicas(log))? {
-                saved.insert(slot(log), state.head);
-            }
+            saved.extend(read_source(log, &mut self.reader)?.map(|head| (slot(log), head)));
         }
         let state = read_state(&mut self.reader)?;
         let StateMachine::Cuts(cuts) = &state.machine else { return Err(invalid("it has no cut log")) };
@@ -155,22 +167,54 @@ pub struct Summary {
     pub cut: u64,
     /// The revision in force there.
     pub revision: u64,
+    /// Its cut, with the history.
+    #[serde(skip)]
+    pub point: Point,
+}
+
+/// The cut at which the cut log has a state.
+pub(crate) fn point_of(state: &State) -> io::Result<Point> {
+    match &state.machine {
+        &StateMachine::Cuts(Cuts { epoch: Some(epoch), cut, time, ref lineage, .. }) => {
+            Ok(Point { epoch, cut, branch: lineage.branch_at(cut), time })
+        }
+        _ => Err(invalid("it has no cut")),
+    }
+}
+
+/// The catalog in a state of the registry, which was saved with this header.
+pub(crate) fn catalog_of(registry: &State, header: &Header) -> io::Result<Catalog> {
+    let StateMachine::Registry(machine) = &registry.machine else { return Err(invalid("it has no registry")) };
+    let StoredCatalog { tag, bytes, .. } = &machine.catalog.stored;
+    let mut catalog = Catalog::decode(if tag.version == 0 { &header.catalog } else { bytes }, None).map_err(invalid)?;
+    catalog.version = tag.version;
+    Ok(catalog)
+}
+
+/// The state in some pages, with its rows in a heap.
+pub(crate) fn state_of(pages: Vec<Bytes>, heap: impl FnMut() -> Option<Heap>) -> io::Result<State> {
+    copy_pages(pages.into_iter().map(Ok), &mut [], heap)
 }
 
 fn read_state(reader: &mut impl Read) -> io::Result<State> {
-    read_log(reader, Vec::new)?.ok_or_else(|| invalid("it is damaged: a log has no state"))
+    read_log(reader, Vec::new, || None)?.ok_or_else(|| invalid("it is damaged: a log has no state"))
 }
 
-/// Checks the next log's pages, if it has any, and copies them to its new replicas. Gives its state without a source's rows.
-fn read_log(reader: &mut impl Read, replicas: impl FnOnce() -> Vec<NewReplica>) -> io::Result<Option<State>> {
+/// Checks the next log's pages, if it has any, and copies them to its new replicas. Gives its state, which has a source's rows
+/// only with a `heap`.
+fn read_log(
+    reader: &mut impl Read,
+    replicas: impl FnOnce() -> Vec<NewReplica>,
+    heap: impl FnMut() -> Option<Heap>,
+) -> io::Result<Option<State>> {
     let records = std::iter::repeat_with(|| read_record(reader));
     let mut pages = records.take_while(|page| !page.as_ref().is_ok_and(Bytes::is_empty)).peekable();
     match pages.peek() {
         None => Ok(None),
         Some(Ok(first)) if !Page::is_begin(first) => {
-            copy_pages(read_earlier_format(pages)?.into_image().into_pages(FORMAT), &mut replicas()).map(Some)
+            copy_pages(read_earlier_format(pages)?.into_image().into_pages(FORMAT), &mut replicas(), heap).map(Some)
         }
-        Some(_) => copy_pages(pages, &mut replicas()).map(Some),
+        Some(_) => copy_pages(pages, &mut replicas(), heap).map(Some),
     }
 }
 
@@ -185,7 +229,11 @@ fn read_earlier_format(pages: impl Iterator<Item = io::Result<Bytes>>) -> io::Re
     Ok(read_unpaged(A_LOG, bytes, Some(Heap::default())).map_err(unreadable)?.0)
 }
 
-fn copy_pages(pages: impl Iterator<Item = io::Result<Bytes>>, replicas: &mut [NewReplica]) -> io::Result<State> {
+fn copy_pages(
+    pages: impl Iterator<Item = io::Result<Bytes>>,
+    replicas: &mut [NewReplica],
+    mut heap: impl FnMut() -> Option<Heap>,
+) -> io::Result<State> {
     let (mut assembler, mut state, misplaced) = (None, None, || invalid("it is damaged: a log lacks a page"));
     for bytes in pages {
         let bytes = bytes?;
@@ -200,7 +248,7 @@ fn copy_pages(pages: impl Iterator<Item = io::Result<Bytes>>, replicas: &mut [Ne
         }
         replicas.iter_mut().try_for_each(|replica| replica.take(&page, &bytes))?;
         match (page, assembler.take()) {
-            (Page::Begin(.., outline), _) => (assembler, state) = (Some(Assembler::new(A_LOG, outline, None)), None),
+            (Page::Begin(.., outline), _) => (assembler, state) = (Some(Assembler::new(A_LOG, outline, heap())), None),
             (Page::End, Some(whole)) => state = Some(whole.finish().map_err(unreadable)?.state),
             (page, Some(partial)) => assembler.insert(partial).take(page, None).map_err(unreadable)?,
             (_, None) => {}
@@ -276,6 +324,6 @@ fn read_record(reader: &mut impl Read) -> io::Result<Bytes> {
     })
 }
 
-fn invalid(reason: impl Display) -> io::Error {
+pub(crate) fn invalid(reason: impl Display) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, reason.to_string())
 }

@@ -15,6 +15,7 @@
 //! | `cutter` | how `cutwater-sequencer` and `cutwater-control` meet the cut log's replica |
 //! | `admission` | whether the disks have space for a request |
 //! | `backup` | how the logs of a new cluster are made from a backup |
+//! | `replayer` | how a backup is carried forward by the entries in an archive |
 //! | `recover` | how a backup is made from the folders of servers that cannot go on |
 //! | `salvage` | what to do about files that the disk fails to read |
 //! | `server` | the loop that drives them all |
@@ -35,6 +36,7 @@ mod machine;
 mod noted_writes;
 mod recorded_relations;
 mod recover;
+mod replayer;
 mod replica;
 mod salvage;
 mod server;
@@ -46,6 +48,7 @@ mod testimonies;
 pub use backup::{Backup, Summary};
 pub use consensus::{Seal, Waiver, has_run_since, identify, read_history, reseal};
 pub use recover::{Finding, Folder, Recovered, Recovery, RecoveryError, is_whole};
+pub use replayer::{Limit, Replayer, scan_cuts};
 pub use salvage::Salvage;
 pub use server::{LogServer, Settings};
 pub use startup::{has_run, last_registry_catalog, make_room, registry_catalog};

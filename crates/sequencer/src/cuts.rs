@@ -9,7 +9,10 @@ use cutwater_log_client::cut_follower::{CATALOG, CAUSE, HEAD, STALE, TIME, numbe
 use cutwater_plan::clock;
 use cutwater_protocol::{
     Attempt, BranchId, Cause, Cut, EntryId, Epoch, Gaps, Head, Lineage, Mark, Position, StreamGaps,
-    log::{Reply, Tip},
+    log::{
+        Reply, Tip,
+        archive::{ArchiveChange, ArchiveNote},
+    },
     report::{self, Failure},
 };
 use cutwater_rows::{Effects, Row, Sign, Value};
@@ -67,6 +70,8 @@ pub enum Begins {
     Permit(ProgramId, u32, Cut),
     /// A catalog's being required, by its version: it has a new revision or revocation.
     Catalog(u64),
+    /// A note of an archive.
+    Archive(Box<ArchiveChange>),
 }
 
 /// A program's own gaps, for all or for one tenant, while one of them ends above the floor.
@@ -148,6 +153,9 @@ pub struct Cuts {
     /// A gateway whose catalog has an earlier version may serve nothing of this cut.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub required_catalog: u64,
+    /// The archives that follow the cluster, or have done so. The latest note is the last.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub archives: Vec<ArchiveNote>,
 }
 
 fn is_zero(number: &u64) -> bool {
@@ -177,6 +185,7 @@ impl Cuts {
             Begins::Alone(cause) => self.cause = Some(cause),
             Begins::Epoch(nonce) => self.begin_epoch(nonce, entry.time),
             Begins::Catalog(version) => self.require_catalog(version, effects),
+            Begins::Archive(change) => change.apply(&mut self.archives),
             Begins::Branch(id) => self.lineage.push(self.cut, id),
             Begins::Failure(program, failure) => self.begin_gap(program, failure, entry.time),
             Begins::Fence(program, failure, id) => {

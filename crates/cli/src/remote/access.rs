@@ -44,6 +44,9 @@ pub struct Access {
     /// Send this token, and sign none
     #[arg(long, env = "CUTWATER_TOKEN", hide_env_values = true, global = true)]
     token: Option<String>,
+    /// Send the token in this file, which is read again for each request
+    #[arg(long, value_name = "FILE", env = "CUTWATER_TOKEN_FILE", global = true)]
+    token_file: Option<PathBuf>,
     /// Trust only this certificate, in PEM
     #[arg(long, value_name = "FILE", env = "CUTWATER_CA_CERT", global = true)]
     ca_cert: Option<PathBuf>,
@@ -131,10 +134,12 @@ impl Access {
             bail!("--data names one cluster and CUTWATER_URL another; leave one of them out");
         }
         let gateways = if self.url.is_empty() { record()?.gateways() } else { self.url.clone() };
-        let credential = match (&self.token, &self.keys.secret_file) {
-            (Some(token), _) => Credential::Token(token.trim().to_owned()),
-            (None, Some(path)) => Credential::Secret(read_secret(path)?, subject),
-            (None, None) => Credential::Secret(read_secret(&record()?.secret_file)?, subject),
+        let credential = match (&self.token, &self.token_file, &self.keys.secret_file) {
+            (Some(_), Some(_), _) => bail!("give either a token or a file with one, by flags and variables together"),
+            (Some(token), None, _) => Credential::Token(token.trim().to_owned()),
+            (None, Some(path), _) => Credential::TokenFile(path.clone()),
+            (None, None, Some(path)) => Credential::Secret(read_secret(path)?, subject),
+            (None, None, None) => Credential::Secret(read_secret(&record()?.secret_file)?, subject),
         };
         Ok(Client::new(gateways, credential, self.ca_cert.as_deref().map(read_certificate).transpose()?)?)
     }
@@ -167,7 +172,7 @@ impl Access {
     fn environment_overrides_data(&self) -> bool {
         let inherited: Option<Vec<Url>> =
             env::var("CUTWATER_URL").ok().and_then(|urls| urls.split(',').map(|url| url.parse().ok()).collect());
-        let has_credential = self.token.is_some() || self.keys.secret_file.is_some();
+        let has_credential = self.token.is_some() || self.token_file.is_some() || self.keys.secret_file.is_some();
         self.keys.has_data_flag() && has_credential && inherited.as_ref() == Some(&self.url)
     }
 }

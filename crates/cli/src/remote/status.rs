@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeMap, io, io::Write};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use cutwater_api::{
     RolloutState, Subject,
     status::{
-        Build, FloorHolder, Health, Host, HostHealth, Node, ProgramFailure, SinglePointOfFailure, Status as Cluster,
-        WaitingTenant,
+        Archive, ArchiveState, Build, FloorHolder, Health, Host, HostHealth, Node, ProgramFailure,
+        SinglePointOfFailure, Status as Cluster, WaitingTenant,
     },
 };
 use cutwater_topology::{ByteSize, FORMAT};
@@ -45,6 +45,7 @@ impl Status {
     fn print(&self, cluster: Cluster) -> Result<()> {
         let Cluster {
             waiting,
+            archives,
             hosts,
             single_points_of_failure,
             shards,
@@ -123,6 +124,7 @@ impl Status {
             let holders: Vec<_> = floor_held_back_by.iter().map(describe_holder).collect();
             writeln!(out, "the floor is held back by {}", some_of(&holders))?;
         }
+        archives.iter().try_for_each(|archive| writeln!(out, "{}", describe_archive(archive)))?;
         if !throttled.is_empty() {
             writeln!(
                 out,
@@ -135,7 +137,7 @@ impl Status {
 }
 
 /// Fails if the operator must act.
-fn judge(Cluster { waiting, lost_history_on, .. }: &Cluster) -> Result<()> {
+fn judge(Cluster { waiting, lost_history_on, archives, .. }: &Cluster) -> Result<()> {
     ensure!(waiting.is_empty(), "the cluster waits for its operator");
     ensure!(
         lost_history_on.is_empty(),
@@ -143,7 +145,24 @@ fn judge(Cluster { waiting, lost_history_on, .. }: &Cluster) -> Result<()> {
          known on {}. See \"When a host knows of lost writes\" in docs/operations.md",
         lost_history_on.join(", ")
     );
+    if let Some(Archive { url, .. }) = archives.iter().find(|it| it.state == ArchiveState::WritesLost) {
+        bail!(
+            "writes were lost: the archive {url} has cuts that this cluster lacks. To get them back, run `cutwater restore \
+             --archive {url}` into empty folders. See \"When the cluster lacks what the archive has\" in docs/archive.md"
+        );
+    }
     Ok(())
+}
+
+fn describe_archive(Archive { url, state, cut, time, lag_ms, gaps }: &Archive) -> String {
+    let state = match state {
+        ArchiveState::Following => format!("lags by {lag_ms} ms"),
+        ArchiveState::Replaced => "has been restored, and takes no more of this cluster".to_owned(),
+        ArchiveState::WritesLost => "has cuts that this cluster lacks".to_owned(),
+    };
+    let gaps =
+        if *gaps > 0 { format!(", and it has had {}", crate::counted(*gaps as usize, "gap")) } else { String::new() };
+    format!("the archive {url} {state}; its last cut is {cut}, taken {time}{gaps}")
 }
 
 pub fn some_of(names: &[String]) -> String {

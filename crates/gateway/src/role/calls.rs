@@ -89,6 +89,8 @@ pub(super) fn interpret(purpose: Purpose, reply: log::Reply) -> Reply {
         log::Reply::CatalogVersion(version) => Reply::CatalogVersion(version),
         log::Reply::Conflict if purpose == Purpose::Catalog => Reply::CatalogIsStale,
         log::Reply::Time(time) => Reply::Time(UNIX_EPOCH + Duration::from_millis(time)),
+        log::Reply::Span(page) => Reply::Span(page),
+        log::Reply::Archives(archives) => Reply::Archives(archives),
         log::Reply::Exported(exported) => Reply::Exported(exported),
         log::Reply::Subscriptions(outcome) if !matches!(outcome, Outcome::NoSuchSubscription | Outcome::Leased) => {
             Reply::Subscriptions(outcome)

@@ -354,6 +354,8 @@ impl Gateway {
             Request::SetCatalog(change) => {
                 shared.call(io, request_id, Purpose::Catalog, log::Request::Change(Command::SetCatalog(change)));
             }
+            Request::Span(span) => shared.call(io, request_id, Purpose::Source, log::Request::Span(span)),
+            Request::Archives(change) => shared.call(io, request_id, Purpose::Catalog, log::Request::Archives(change)),
             Request::Export(export) => shared.call(io, request_id, Purpose::Source, log::Request::Export(export)),
         }
         Ok(())

@@ -14,6 +14,7 @@ use cutwater_protocol::{
     catalog::CatalogChange,
     log::{
         Hold, LatestWrite, QueryName, QueryVersion, RegisteredQuery, Registration, Status, Tip,
+        archive::{ArchiveChange, Archives, Span, SpanPage},
         backup::{Export, Exported},
         batch::Batch,
         pages::{Page, PageToken},
@@ -162,6 +163,10 @@ pub enum Request {
     SetCatalog(CatalogChange),
     /// Reads a log's state for a backup: [`Reply::Exported`].
     Export(Export),
+    /// Reads a log's entries for an archive: [`Reply::Span`].
+    Span(Span),
+    /// Asks what the cut log has noted of the archives, and may change that: [`Reply::Archives`].
+    Archives(Option<ArchiveChange>),
     /// As [`Request::Watch`], of the queries that a named subscription has at each cut. [`Reply::Queries`] names them.
     ReadSubscription(Watch, Box<Reading>),
     /// Asks about named subscriptions: [`Reply::Subscriptions`] or [`Reply::Version`].
@@ -356,6 +361,10 @@ pub enum Reply {
     Waiting(BTreeMap<NodeId, Option<Waiting>>),
     /// How far a log's state has come.
     Exported(Exported),
+    /// Some of a log's entries.
+    Span(SpanPage),
+    /// What the cut log has noted of the archives.
+    Archives(Archives),
     /// The watch can be served. Its queries depend on these sources, which are in order.
     Opened(Vec<SourceId>),
     /// From the next piece on, which is of another revision, they depend on these.

@@ -24,6 +24,7 @@ mod repairs;
 mod replay;
 mod requests;
 mod reserve;
+mod spans;
 mod stops;
 mod throttle;
 mod turns;
@@ -602,6 +603,7 @@ impl Replica {
                 }
                 (
                     Request::Read { .. }
+                    | Request::Span(_)
                     | Request::List { .. }
                     | Request::Scan { .. }
                     | Request::ScanDeleted { .. }
@@ -653,6 +655,7 @@ impl Replica {
                     Reply::CatalogVersion(registry.catalog.stored.tag.version)
                 }
                 (Request::Tip, Some(StateMachine::Cuts(cuts))) => cuts.tip(),
+                (Request::Span(span), _) => self.read_span(span)?,
                 (Request::Export(export), _) => self.export(io, export)?,
                 (request, _) => panic!("{:?} cannot answer {request:?}", self.log),
             };

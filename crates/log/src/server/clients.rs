@@ -13,6 +13,7 @@ use cutwater_topology::CatalogStamp;
 use super::LogServer;
 use crate::{
     admission::{HoldPart, Room, with_quota},
+    cutter::cuts_of,
     machine::StateMachine,
     replica::ReplyTo,
 };
@@ -69,6 +70,10 @@ impl LogServer {
             let cut = if let Request::HoldFloorAt(cut) = request { Some(cut) } else { None };
             let held = cutter.hold_floor(io.now(), &self.replicas[at], cut);
             reply_to.reply(io, held);
+        } else if let (Request::Archives(change), Some(cutter)) = (&request, &mut self.cutter) {
+            let known = self.peers.cluster().zip(cuts_of(&self.replicas[at]));
+            let reply = known.map(|(cluster, cuts)| cutter.controller.archives(cluster, cuts, change.clone()));
+            reply_to.reply(io, reply.unwrap_or(Reply::Unknown));
         } else if let (Request::Time, Some(cutter)) = (&request, &self.cutter) {
             let time = cutter.sequencer.clocks.time(io.now(), cutwater_sequencer::own_clock(io));
             reply_to.reply(io, if cutter.sequencer.clocks.has_any() { Reply::Time(time) } else { Reply::Unknown });

@@ -2,6 +2,7 @@
 //!
 //! Any request may be answered with [`Reply::Overloaded`] or [`Reply::Unknown`]. Each names its other replies.
 
+pub mod archive;
 pub mod backup;
 pub mod batch;
 pub mod envelope;
@@ -22,6 +23,7 @@ use crate::{
     Cut, Epoch, Lineage, Mark, Position, QueryId,
     catalog::{BrokenQueries, StoredCatalog},
     log::{
+        archive::{ArchiveChange, Archives, Span, SpanPage},
         backup::{Export, Exported},
         batch::Batch,
         pages::{Page, PageToken},
@@ -117,6 +119,10 @@ pub enum Request {
     Catalog,
     /// Reads a log's state for a backup: [`Reply::Exported`] or [`Reply::Gone`].
     Export(Export),
+    /// Reads a log's entries for an archive: [`Reply::Span`] or [`Reply::Gone`].
+    Span(Span),
+    /// Asks what the cut log has noted of the archives, and may have a later cut change that: [`Reply::Archives`].
+    Archives(Option<ArchiveChange>),
     /// Asks for the version of a query's name, with every change that was answered before: [`Reply::Version`].
     Version {
         /// Whose.
@@ -189,6 +195,8 @@ impl Request {
                 Publisher::Cuts
             }
             Request::Export(export) => export.log,
+            Request::Span(span) => span.log,
+            Request::Archives(_) => Publisher::Cuts,
         }
     }
 
@@ -282,6 +290,10 @@ pub enum Reply {
     WouldBreak(BrokenQueries),
     /// How far a log's state has come, for a backup.
     Exported(Exported),
+    /// Some of a log's entries, for an archive.
+    Span(SpanPage),
+    /// What the cut log has noted of the archives.
+    Archives(Archives),
     /// To a supervisor: this replica cannot recover, and would pass on the later catalog that it has.
     CatalogWanted,
     /// The version of a query's name.

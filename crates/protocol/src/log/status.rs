@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Cut, Epoch, Gaps,
+    log::archive::ArchiveNote,
     report::{Failure, HostStatus, Report},
 };
 
@@ -46,6 +47,9 @@ pub struct Status {
     pub nodes: BTreeMap<NodeId, Option<NodeStatus>>,
     /// By name.
     pub hosts: BTreeMap<String, HostStatus>,
+    /// The archives that it has noted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub archives: Vec<ArchiveNote>,
     /// For how long history is kept.
     pub retention: Duration,
 }

@@ -98,7 +98,7 @@ impl Endpoint {
         }
         let builder = || {
             let probe_after = (lease / (PROBES + 1)).max(Duration::from_secs(1));
-            let builder = Client::builder().user_agent(cutwater_api::USER_AGENT);
+            let builder = Client::builder().user_agent(cutwater_api::USER_AGENT).http1_only();
             let builder = builder.no_proxy().redirect(Policy::none()).connect_timeout(lease);
             let builder =
                 builder.tcp_keepalive(probe_after).tcp_keepalive_interval(probe_after).tcp_keepalive_retries(PROBES);

@@ -77,7 +77,7 @@ fn discover(issuer: &str) -> Result<String, String> {
 fn get(url: &str) -> Result<Document, String> {
     let url = secure_url(url)?;
     let get = || -> Result<_, Box<dyn Error>> {
-        let client = Client::builder().user_agent(cutwater_api::USER_AGENT).timeout(TIMEOUT);
+        let client = Client::builder().user_agent(cutwater_api::USER_AGENT).http1_only().timeout(TIMEOUT);
         let client = if is_loopback(&url) { client.no_proxy() } else { client };
         // A redirect must not lead to plain HTTP elsewhere.
         let client = match url.scheme() {

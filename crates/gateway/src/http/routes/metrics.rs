@@ -11,7 +11,7 @@ use axum::{
 };
 use cutwater_api::{
     ErrorCode,
-    status::{Health, Node, Status},
+    status::{ArchiveState, Health, Node, Status},
 };
 use cutwater_protocol::{log, log::subscriptions::Summary, report::Report};
 use cutwater_runtime::NodeId;
@@ -104,6 +104,7 @@ pub(super) async fn read_metrics(
         add_progress(&cluster, &status);
         add_failures(&cluster, &status);
         add_hosts(&cluster, &status);
+        add_archives(&cluster, &status);
         if let Ok(Ok(all)) = tokio::time::timeout(REGISTRY_TIMEOUT, subscriptions::summaries(&app, None)).await {
             add_subscriptions(&cluster, all);
         }
@@ -197,6 +198,20 @@ fn add_subscriptions(registry: &Registry, all: Vec<Summary>) {
     {
         lags.with_label_values(&[tenant, name]).set(subscriptions::lag(summary).as_secs_f64());
         held.with_label_values(&[tenant, name]).set(summary.held.is_some().into());
+    }
+}
+
+/// Some series for each archive.
+fn add_archives(registry: &Registry, status: &Status) {
+    let family = |name, help| register(registry, GaugeVec::new(Opts::new(name, help), &["archive"]));
+    let lags = family("archive_lag_seconds", "Time since the last cut that a restore from an archive would have.");
+    let lost = family("archive_writes_lost", "Whether an archive has cuts that the cluster lacks (1 or 0).");
+    let options = Opts::new("archive_gaps_total", "Times that an archive has had to begin anew, with a gap.");
+    let gaps = register(registry, CounterVec::new(options, &["archive"]));
+    for archive in &status.archives {
+        lags.with_label_values(&[&archive.url]).set(archive.lag_ms as f64 / 1000.0);
+        lost.with_label_values(&[&archive.url]).set((archive.state == ArchiveState::WritesLost).into());
+        gaps.with_label_values(&[&archive.url]).inc_by(archive.gaps as f64);
     }
 }
 

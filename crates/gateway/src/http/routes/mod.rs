@@ -1,5 +1,6 @@
 //! The routes: a module for each group of endpoints. The handlers' attributes are the source of the OpenAPI document.
 
+mod archive;
 mod ask;
 mod backup;
 mod console;
@@ -80,6 +81,7 @@ fn api() -> OpenApiRouter<Arc<AppState>> {
         .routes(routes!(status::list_gateways))
         .routes(routes!(status::read_status))
         .routes(routes!(backup::take_backup))
+        .routes(routes!(archive::serve_archiver))
         .routes(routes!(metrics::read_metrics))
         .routes(routes!(openapi::read_openapi))
 }

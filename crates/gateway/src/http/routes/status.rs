@@ -197,6 +197,7 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
     Status {
         waiting: Vec::new(),
         lost_history_on: status.hosts.iter().filter(|it| it.1.has_lost_history).map(|it| it.0.clone()).collect(),
+        archives: super::archive::describe_archives(status),
         revision: catalog.present().number,
         staged: super::revisions::describe_staged(catalog, status),
         format: catalog.format,

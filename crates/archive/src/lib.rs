@@ -1,0 +1,57 @@
+//! The archive: every cut of a cluster, in a folder or an object store. It is to the logs what WAL archiving is to Postgres.
+//!
+//! ```text
+//!   cuts/000/000/042           a chain of records, each with the logs' entries for the next cuts
+//!   backups/RECORD-RUN-TIME    a backup, from which the records after RECORD go on
+//!   parts/RECORD-ID-INDEX      what is too large for one of those
+//!   pruned/RECORD              no earlier record counts
+//! ```
+//!
+//! No object is ever changed, and each is created only if it is absent. So of all who would add the next record one succeeds,
+//! be they archivers or a restore, and that alone keeps the chain from forking. No lease and no clock is needed for it.
+//!
+//! | module | what it knows |
+//! |---|---|
+//! | `store` | `object_store`, URLs and credentials |
+//! | `object` | checksums, and how bytes of any size become objects |
+//! | `chain` | the records, and how one is added |
+//! | `backups` | when a backup is due, how it is stored, and what it lets be pruned |
+//! | `cluster` | what the archiver asks of the cluster |
+//! | `archiver` | which cluster may add what, and when a standby does |
+//! | `replay` | how the logs at a past time are made, and restored |
+
+mod archiver;
+mod backups;
+mod chain;
+mod cluster;
+mod object;
+mod replay;
+mod store;
+
+use anyhow::Result;
+
+pub use self::archiver::{Options, forget, run};
+use self::store::Store;
+
+/// An archive, which may still be empty. A clone shares its connections.
+#[derive(Clone)]
+pub struct Archive {
+    store: Store,
+}
+
+impl Archive {
+    /// The one at a URL or in a folder, to be read.
+    pub fn open(url: &str) -> Result<Archive> {
+        Ok(Archive { store: Store::open(url, false)? })
+    }
+
+    /// The same, to be written. Its folder is made if there is none.
+    pub fn create(url: &str) -> Result<Archive> {
+        Ok(Archive { store: Store::open(url, true)? })
+    }
+
+    /// Its URL, or the whole path of its folder.
+    pub fn name(&self) -> &str {
+        &self.store.name
+    }
+}

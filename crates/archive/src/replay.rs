@@ -1,0 +1,212 @@
+//! Makes the logs of a past time, from the latest backup before it and the records since; and restores them.
+//!
+//! A time that the archive does not cover is an error, and so is any damage on the way to it. Each names the last good time.
+
+use std::{
+    io::{BufReader, BufWriter, Write},
+    path::Path,
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use cutwater_log::{Limit, Replayer};
+use cutwater_protocol::{format_time, log::archive::SpanPage};
+use cutwater_runtime::{encode, process::FileDisk};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    Archive,
+    backups::Listed,
+    chain::{Head, Kind, Record, remember},
+    cluster::read_segment,
+    object::{Damage, Object, Writer},
+};
+
+/// A bar on standard error, if that is a terminal.
+fn progress(what: &'static str, length: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg} {bar:30} {percent}%").expect("a template that is well formed");
+    ProgressBar::new(length).with_style(style).with_message(what).with_finish(ProgressFinish::AndClear)
+}
+
+/// The pages of a record's body.
+pub(crate) type Segment<'a> = &'a mut dyn Iterator<Item = std::io::Result<SpanPage>>;
+
+/// The logs at one cut of a run.
+pub(crate) struct Replay<'a> {
+    archive: &'a Archive,
+    pub(crate) logs: Replayer,
+    backup: Listed,
+    /// The last record that has no later cut.
+    passed: Record,
+}
+
+impl<'a> Replay<'a> {
+    fn load(archive: &'a Archive, backup: Listed, scratch: &Path) -> Result<Replay<'a>> {
+        let object = archive.backup(backup)?;
+        let body = progress("reading a backup", object.body.bytes).wrap_read(object.read(&archive.store)?);
+        if scratch.exists() {
+            std::fs::remove_dir_all(scratch)?;
+        }
+        let logs = Replayer::load(BufReader::new(body), Arc::new(FileDisk::open(scratch)?))?;
+        ensure!(logs.point() == object.header.point, Damage::of(&object.name, "is of another cut than it says"));
+        Ok(Replay { archive, logs, backup, passed: object.header.after })
+    }
+
+    /// Goes on to the last cut at or before a time, or without one to the head. Returns whether the archive is known to reach the time.
+    pub(crate) fn advance(&mut self, time: Option<u64>, head: &Head) -> Result<bool> {
+        let limit = Limit::Time(time.unwrap_or(u64::MAX));
+        self.read(time, head, |logs, segment| Ok(logs.advance(segment, limit)?))
+    }
+
+    /// The same, by a function that takes a segment and returns whether it has left cuts out.
+    pub(crate) fn read(
+        &mut self,
+        time: Option<u64>,
+        head: &Head,
+        mut take: impl FnMut(&mut Replayer, Segment) -> Result<bool>,
+    ) -> Result<bool> {
+        let began = self.logs.point().time;
+        let bar = progress("replaying cuts", time.unwrap_or(u64::MAX).min(head.record.last.time).saturating_sub(began));
+        for object in self.archive.records(self.passed.number + 1..=head.number) {
+            let good = self.logs.point();
+            match object.and_then(|object| self.take_record(object, &mut take)) {
+                Ok(None) => bar.set_position(self.logs.point().time - began),
+                Ok(Some(true)) => return Ok(true),
+                Ok(Some(false)) => break,
+                Err(_) if time == Some(good.time) && self.logs.point() == good => return Ok(true),
+                Err(error) => {
+                    bail!("{}: {error:#}. The last good time is {}", self.archive.name(), format_time(good.time))
+                }
+            }
+        }
+        let end = self.logs.point().time;
+        if time != Some(end) && head.record.run.number != self.passed.run.number {
+            let next = self.archive.backups()?.into_iter().find(|it| it.run > self.passed.run.number);
+            let until =
+                next.map_or("and no backup since".to_owned(), |next| format!("until {}", format_time(next.time)));
+            bail!("{} has a gap after {}, {until}. That is the last good time", self.archive.name(), format_time(end));
+        }
+        Ok(time.is_none_or(|time| time == end))
+    }
+
+    /// If the replay ends here, gives whether that is for its limit, and not for the end of the run.
+    fn take_record(
+        &mut self,
+        object: Object<Record>,
+        take: &mut impl FnMut(&mut Replayer, Segment) -> Result<bool>,
+    ) -> Result<Option<bool>> {
+        let record = &object.header;
+        ensure!(record.archive == self.passed.archive, Damage::of(&object.name, "is of another archive"));
+        if record.kind != Kind::Cuts {
+            return Ok(Some(false));
+        }
+        if record.last.cut > self.logs.point().cut {
+            if take(&mut self.logs, &mut read_segment(BufReader::new(object.read(&self.archive.store)?)))? {
+                return Ok(Some(true));
+            }
+            ensure!(self.logs.point() == record.last, Damage::of(&object.name, "is of another history"));
+        }
+        self.passed = object.header;
+        Ok(None)
+    }
+}
+
+impl Archive {
+    pub(crate) fn last_record(&self) -> Result<Head> {
+        let head = self.head().with_context(|| format!("cannot read the archive {}", self.name()))?;
+        head.with_context(|| format!("{} has no archive", self.name()))
+    }
+
+    /// Replays it to a time, as [`Replay::advance`] does. An earlier backup is taken in place of one that cannot be read, or from
+    /// which the replay `is_unfit`. The sources' rows go into a folder.
+    pub(crate) fn seek(
+        &self,
+        (time, head): (Option<u64>, &Head),
+        scratch: &Path,
+        is_unfit: impl Fn(&mut Replayer) -> bool,
+    ) -> Result<(Replay<'_>, bool)> {
+        let (name, backups) = (self.name(), self.backups()?);
+        let first = backups.first().with_context(|| format!("{name} has no backup yet, so there is no good time"))?;
+        let earlier = Vec::from_iter(backups.iter().rev().filter(|it| time.is_none_or(|time| it.time <= time)));
+        let latest =
+            earlier.first().with_context(|| format!("{name} has nothing before {}", format_time(first.time)))?;
+        let (mut failure, mut unfit) = (None, None);
+        for &&backup in earlier.iter().filter(|it| it.run == latest.run) {
+            let mut replay = match Replay::load(self, backup, &scratch.join(backup.record.to_string())) {
+                Ok(replay) => replay,
+                Err(error) => {
+                    failure.get_or_insert(error);
+                    continue;
+                }
+            };
+            match replay.advance(time, head) {
+                Ok(reaches) if !is_unfit(&mut replay.logs) => return Ok((replay, reaches)),
+                Ok(reaches) if unfit.is_none() => unfit = Some((replay, reaches)),
+                Err(error) if unfit.is_none() => return Err(error),
+                _ => break,
+            }
+        }
+        unfit.ok_or_else(|| {
+            let has_earlier_run = backups[0].run < latest.run;
+            let end =
+                self.records(latest.run.saturating_sub(1)..=latest.run).flatten().next().filter(|_| has_earlier_run);
+            let good = end.map_or("There is no good time before it".to_owned(), |it| {
+                format!("The last good time is {}", format_time(it.header.last.time))
+            });
+            anyhow!(
+                "{name}: its backup of {} cannot be read: {:#}. {good}",
+                format_time(latest.time),
+                failure.expect("one was tried")
+            )
+        })
+    }
+
+    /// Writes a backup of its last cut at or before a time, or of its last. It uses a folder for the rows.
+    ///
+    /// Unless that `is_copy`, the run ends: only a cluster that begins with this backup may add more. So whoever else restores it
+    /// with the same arguments gets the same backup, until that cluster has.
+    pub fn restore(&self, time: Option<u64>, is_copy: bool, scratch: &Path, out: impl Write) -> Result<()> {
+        let mut head = self.last_record()?;
+        let (mut replay, mut reaches) = self.seek((time, &head), scratch, |logs| logs.last_undivided().is_none())?;
+        let id = loop {
+            let point = replay.logs.point();
+            let (after, epochs) = match &head.record.kind {
+                Kind::Restored { after, epochs } => (*after, epochs.clone()),
+                _ => (head.number, Vec::new()),
+            };
+            let id = xxh3_64(&encode(&(head.record.archive, point, (!is_copy).then_some(after))));
+            if is_copy || epochs.contains(&id) || self.end_run(&head, after, epochs, id)? {
+                break id;
+            }
+            head = self.last_record()?;
+            if time.is_none() || !reaches {
+                reaches = replay.advance(time, &head)?;
+            }
+        };
+        if let Some(cut) = replay.logs.last_undivided().filter(|&cut| cut < replay.logs.point().cut) {
+            let backup = replay.backup;
+            drop(replay);
+            replay = Replay::load(self, backup, &scratch.join(backup.record.to_string()))?;
+            replay.read(None, &head, |logs, segment| Ok(logs.advance(segment, Limit::Cut(cut))?))?;
+        }
+        let mut out = BufWriter::new(out);
+        replay.logs.save(id, &mut out)?;
+        Ok(out.flush()?)
+    }
+
+    /// Adds the record of a restore, unless another has come first.
+    fn end_run(&self, head: &Head, after: u64, mut epochs: Vec<u64>, id: u64) -> Result<bool> {
+        remember(&mut epochs, id);
+        let record = Record {
+            number: head.number + 1,
+            writer: 0,
+            kind: Kind::Restored { after, epochs },
+            ..head.record.clone()
+        };
+        let added = self.append(&record, Writer::new(&self.store, record.number));
+        added.with_context(|| {
+            format!("cannot end the old cluster's history in {}; `--as-copy` only reads it", self.name())
+        })
+    }
+}

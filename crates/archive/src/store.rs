@@ -1,0 +1,241 @@
+//! A folder or an object store, behind a few calls that block.
+//!
+//! Credentials come from the environment, never from a URL, and no error that leaves this module quotes one.
+
+use std::{collections::VecDeque, fs, path, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use object_store::{
+    BackoffConfig, ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    azure::{AzureConfigKey, MicrosoftAzureBuilder},
+    gcp::GoogleCloudStorageBuilder,
+    local::LocalFileSystem,
+    path::Path,
+    prefix::PrefixStore,
+};
+use tokio::{
+    runtime::{self, Runtime},
+    task::JoinHandle,
+};
+use url::Url;
+
+/// For how long a request is repeated while the store is away or throttles it.
+const RETRY_TIME: Duration = Duration::from_secs(15);
+/// The longest pause between two attempts. It adds to the lag after an outage.
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub(crate) struct Store {
+    pub(crate) name: String,
+    objects: Arc<dyn ObjectStore>,
+    runtime: Arc<Runtime>,
+}
+
+/// A request has failed.
+#[derive(Debug, thiserror::Error)]
+#[error("{text}")]
+pub(crate) struct StoreError {
+    text: String,
+    /// Whether the store has said that it does not allow this, or has no such bucket.
+    pub(crate) is_refusal: bool,
+}
+
+impl From<Error> for StoreError {
+    fn from(error: Error) -> StoreError {
+        let text = error.to_string();
+        // A listing's errors are all of one kind.
+        let has_status = ["400 Bad Request", "401 Unauthorized", "403 Forbidden", "404 Not Found"];
+        let is_refusal = !matches!(error, Error::Generic { .. }) || has_status.iter().any(|it| text.contains(it));
+        StoreError { text: without_secrets(&text), is_refusal }
+    }
+}
+
+/// A query may have a signature, and a store's XML may repeat the key's id and the request's headers. Of that only the code stays.
+fn without_secrets(text: &str) -> String {
+    let (text, body) = text.split_once('<').unwrap_or((text, ""));
+    let code = body.split_once("Code>").and_then(|(_, rest)| rest.split('<').next()).unwrap_or_default();
+    let words = text.split_whitespace().map(|word| word.split('?').next().unwrap_or_default());
+    Vec::from_iter(words.chain([code]).filter(|word| !word.is_empty())).join(" ")
+}
+
+/// A request that is under way.
+pub(crate) struct Pending<T>(JoinHandle<Result<T, Error>>, Arc<Runtime>);
+
+impl<T> Pending<T> {
+    pub(crate) fn wait(self) -> Result<T> {
+        Ok(self.1.block_on(self.0)?.map_err(StoreError::from)?)
+    }
+}
+
+/// What the cluster and all messages call the archive at a URL.
+pub(crate) fn name_of(url: &str) -> Result<String> {
+    ensure!(!url.is_empty(), "name a folder, or a URL such as s3://BUCKET/PATH");
+    if !url.contains("://") {
+        return Ok(path::absolute(url)?.components().collect::<path::PathBuf>().display().to_string());
+    }
+    let parsed = Url::parse(url).context("the archive's URL is malformed")?;
+    ensure!(
+        parsed.username().is_empty() && parsed.password().or(parsed.query()).or(parsed.fragment()).is_none(),
+        "an archive's URL has only a bucket and a path: give credentials and an endpoint in variables, such as AWS_ACCESS_KEY_ID"
+    );
+    match parsed.scheme() {
+        "file" => name_of(&parsed.to_file_path().map_err(|()| anyhow!("write file:///PATH"))?.to_string_lossy()),
+        "s3" | "gs" | "az" if parsed.has_host() => Ok(parsed.as_str().trim_end_matches('/').to_owned()),
+        _ => bail!("an archive is a folder, or s3://BUCKET/PATH, gs://BUCKET/PATH or az://CONTAINER/PATH"),
+    }
+}
+
+fn connect(url: &Url) -> Result<Box<dyn ObjectStore>, Error> {
+    let backoff = BackoffConfig { max_backoff: MAX_BACKOFF, ..BackoffConfig::default() };
+    let retry = RetryConfig { backoff, max_retries: usize::MAX, retry_timeout: RETRY_TIME };
+    // Whoever names such an endpoint means it.
+    let is_plain = |endpoint: Option<String>| endpoint.is_some_and(|it| it.starts_with("http://"));
+    Ok(match url.scheme() {
+        "s3" => {
+            let mut builder = AmazonS3Builder::from_env().with_url(url.as_str()).with_retry(retry);
+            if [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint]
+                .iter()
+                .any(|it| is_plain(builder.get_config_value(it)))
+            {
+                builder = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp), "true");
+            }
+            Box::new(builder.build()?)
+        }
+        "az" => {
+            let builder = MicrosoftAzureBuilder::from_env().with_url(url.as_str()).with_retry(retry);
+            let is_plain = is_plain(builder.get_config_value(&AzureConfigKey::Endpoint));
+            Box::new(if is_plain { builder.with_allow_http(true) } else { builder }.build()?)
+        }
+        _ => Box::new(GoogleCloudStorageBuilder::from_env().with_url(url.as_str()).with_retry(retry).build()?),
+    })
+}
+
+impl Store {
+    pub(crate) fn open(url: &str, makes_folder: bool) -> Result<Store> {
+        let name = name_of(url)?;
+        let open = || -> Result<Arc<dyn ObjectStore>> {
+            if !name.starts_with('/') {
+                let url = Url::parse(&name)?;
+                let bucket = connect(&url).map_err(StoreError::from)?;
+                return Ok(Arc::new(PrefixStore::new(bucket, Path::from_url_path(url.path())?)));
+            }
+            if makes_folder {
+                fs::create_dir_all(&name)?;
+            }
+            fs::read_dir(&name)?;
+            Ok(Arc::new(LocalFileSystem::new_with_prefix(&name)?.with_fsync(true).with_automatic_cleanup(true)))
+        };
+        let objects = open().with_context(|| format!("cannot open the archive {name}"))?;
+        let runtime = runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        Ok(Store { name, objects, runtime: runtime.into() })
+    }
+
+    fn start<T: Send + 'static, F>(&self, request: impl FnOnce(Arc<dyn ObjectStore>) -> F) -> Pending<T>
+    where
+        F: Future<Output = Result<T, Error>> + Send + 'static,
+    {
+        Pending(self.runtime.spawn(request(self.objects.clone())), self.runtime.clone())
+    }
+
+    /// Creates an object if there is none of its name, and gives whether it has. If not, an earlier attempt may have.
+    pub(crate) fn create(&self, name: &str, bytes: Vec<u8>) -> Pending<bool> {
+        let path = Path::from(name);
+        self.start(async move |objects| match objects.put_opts(&path, bytes.into(), PutMode::Create.into()).await {
+            Err(Error::AlreadyExists { .. }) => Ok(false),
+            created => created.map(|_| true),
+        })
+    }
+
+    /// An object, if it is there.
+    pub(crate) fn get(&self, name: &str) -> Pending<Option<Bytes>> {
+        let path = Path::from(name);
+        self.start(async move |objects| unless_missing(async { objects.get(&path).await?.bytes().await }.await))
+    }
+
+    /// The same, but at most its first so many bytes.
+    pub(crate) fn get_start(&self, name: &str, bytes: u64) -> Result<Option<Bytes>> {
+        let path = Path::from(name);
+        let get = async move |objects: Arc<dyn ObjectStore>| match objects.get_range(&path, 0..bytes).await {
+            // An empty object has no range.
+            Err(Error::Generic { .. }) if objects.head(&path).await.is_ok_and(|it| it.size == 0) => {
+                Ok(Some(Bytes::new()))
+            }
+            got => unless_missing(got),
+        };
+        self.start(get).wait()
+    }
+
+    /// Some objects in turn, of which so many are fetched ahead.
+    pub(crate) fn get_all<I: Iterator<Item = String>>(
+        &self,
+        mut names: I,
+        ahead: usize,
+    ) -> impl Iterator<Item = (String, Result<Option<Bytes>>)> + use<I> {
+        let (store, mut pending) = (self.clone(), VecDeque::new());
+        std::iter::from_fn(move || {
+            pending.extend(names.by_ref().take(ahead - pending.len()).map(|name| (store.get(&name), name)));
+            pending.pop_front().map(|(request, name)| (name, request.wait()))
+        })
+    }
+
+    pub(crate) fn has(&self, name: &str) -> Result<bool> {
+        let path = Path::from(name);
+        Ok(self.start(async move |objects| unless_missing(objects.head(&path).await)).wait()?.is_some())
+    }
+
+    /// The names of the objects and the folders that are directly in a folder, in no order.
+    pub(crate) fn list(&self, folder: &str) -> Result<Vec<String>> {
+        let path = Path::from(folder);
+        let listed = self.start(async move |objects| objects.list_with_delimiter(Some(&path)).await).wait()?;
+        let paths = listed.objects.into_iter().map(|object| object.location).chain(listed.common_prefixes);
+        Ok(paths.filter_map(|path| path.filename().map(str::to_owned)).collect())
+    }
+
+    /// Deletes those of some objects that are there.
+    pub(crate) fn delete(&self, names: impl IntoIterator<Item = String>) -> Result<()> {
+        let paths = Vec::from_iter(names.into_iter().map(|name| Ok(Path::from(name))));
+        let delete = async move |objects: Arc<dyn ObjectStore>| {
+            let mut outcomes = objects.delete_stream(stream::iter(paths).boxed());
+            while let Some(outcome) = outcomes.next().await {
+                unless_missing(outcome)?;
+            }
+            Ok(())
+        };
+        self.start(delete).wait()
+    }
+}
+
+fn unless_missing<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
+    match outcome {
+        Err(Error::NotFound { .. }) => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_error_keeps_its_code_and_loses_its_credentials() {
+        let error = "Error performing PUT https://a.test/b?sig=SECRET in 1s: 403 Forbidden: <?xml version=\"1.0\"?>\n\
+                     <Error><Code>SignatureDoesNotMatch</Code><AWSAccessKeyId>SECRET</AWSAccessKeyId></Error>";
+        assert_eq!(
+            without_secrets(error),
+            "Error performing PUT https://a.test/b in 1s: 403 Forbidden: SignatureDoesNotMatch"
+        );
+    }
+
+    #[test]
+    fn a_url_with_credentials_is_refused_without_being_quoted() {
+        for url in ["s3://key:SECRET@bucket/path", "az://container/path?sig=SECRET", "https://SECRET/", "s3://[SECRET"]
+        {
+            assert!(!format!("{:#}", name_of(url).unwrap_err()).contains("SECRET"));
+        }
+        let names = ["s3://bucket/path/", "file:///a/b/", "/a/./b/"].map(|url| name_of(url).unwrap());
+        assert_eq!(names, ["s3://bucket/path", "/a/b", "/a/b"]);
+    }
+}

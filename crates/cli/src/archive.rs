@@ -1,0 +1,55 @@
+//! `cutwater archive`: keeps every cut outside the cluster.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use cutwater_api::Subject;
+use cutwater_archive::Options;
+
+use crate::{logging::Logging, remote::Access};
+
+/// Store every cut in a folder or an object store, for `restore --archive`. Run two, and one is a standby
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  cutwater archive --to s3://backups/cutwater --keep 30d")]
+pub struct Archive {
+    /// A folder, or s3://BUCKET/PATH, gs://BUCKET/PATH or az://CONTAINER/PATH with the usual variables
+    #[arg(long, value_name = "URL")]
+    to: String,
+    /// Delete what only the times before this need [default: delete nothing]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    keep: Option<Duration>,
+    /// While the archive lags, have the cluster keep its history for so long at most, if its disks have room
+    #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = humantime::parse_duration)]
+    hold: Duration,
+    /// Archive this cluster though it does not continue the archive, if that still ends with this record
+    #[arg(long, value_name = "NUMBER")]
+    continue_after: Option<u64>,
+    /// Archive nothing, and have the cluster stop waiting for this archive and reporting on it
+    #[arg(long, conflicts_with_all = ["keep", "hold", "continue_after"])]
+    forget: bool,
+    #[command(flatten)]
+    access: Access,
+    #[command(flatten)]
+    logging: Logging,
+}
+
+impl Archive {
+    pub fn run(self) -> Result<()> {
+        self.logging.start();
+        let client = self.access.client(Subject::Operator)?;
+        if self.forget {
+            return cutwater_archive::forget(client, &self.to);
+        }
+        let options = Options { keep: self.keep, hold: self.hold, continue_after: self.continue_after };
+        cutwater_archive::run(client, cutwater_archive::Archive::create(&self.to)?, options)
+    }
+}
+
+/// In milliseconds since 1970.
+pub fn parse_time(text: &str) -> Result<u64, &'static str> {
+    let in_utc = || jiff::Timestamp::try_from(humantime::parse_rfc3339_weak(text).ok()?).ok();
+    let in_seconds = || jiff::Timestamp::from_second(text.parse().ok()?).ok();
+    let time = text.parse().ok().or_else(in_utc).or_else(in_seconds);
+    time.and_then(|time| time.as_millisecond().try_into().ok())
+        .ok_or("write a time like 2027-01-04T09:30:00Z or 2027-01-04T10:30:00.250+01:00, or seconds since 1970")
+}

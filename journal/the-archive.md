@@ -1,0 +1,60 @@
+# The archive is the logs' own entries, in a chain of objects
+
+## The problem
+A destroyed region lost everything since the last manual backup, and nobody could say what an answer was yesterday. The aim: lose at most 5 s, for half a core, with no write waiting.
+
+An earlier design on paper put the store into the write path, and a review found four faults in it. An outage of the store stopped all writes. A cold start read the store.
+Its end mark fenced only uploads. And once old objects were pruned, a paused uploader could create the mark's number again.
+
+## What is stored
+None but the last was built.
+
+| option | |
+|---|---|
+| each source's transactions, as `GET …/transactions` gives them | Anyone can read them. But they lack declarations, marks, fences and refused retries, and the registry has no such log. A second state machine would have to agree with the first for ever. |
+| the streams' deltas | They have rows only: no producers, checkpoints or subscriptions. |
+| a backup every few seconds | A backup of the reference's size takes longer than that. |
+| **the entries of every log, between two cuts** | The replicas' own code applies them, so whatever a later change adds to an entry is carried with no work here. Golden bytes already keep them readable. |
+
+The cut log's entries name each log's head with a random mark. A replay compares those after every record, so entries of another history cannot pass, even with the same terms and indexes.
+
+**A backup may lack a source** that was only staged, and a source may come after it. Asking for such logs in the backup would bring bug 199 back. So a span of a source that has taken no write begins with its state, which is a few bytes.
+
+**A cut may end within a batch** of `alone` transactions, while a state has all of the batch. A backup saves that whole. For `restore --at` it would bring in what came after the time, which may be the very write to be undone.
+Half a batch cannot be saved, as its producer's `seq` and digest are of the whole. So a restore goes back to the last cut that divides none.
+
+## One writer
+| option | |
+|---|---|
+| a lease in the registry, as sinks have | It cannot order two clusters, and after a restore there are two. |
+| a head object that is replaced by compare-and-set | A folder has no such operation, and one damaged object would hide all. |
+| **numbered records, created only if absent** | Archivers and restores race for one name. |
+
+A standby needs no lease either: it acts when the chain is 4 s behind the cluster's own time, and at worst does work twice.
+
+The paused writer and pruning: the pruner first creates `pruned/N`, and a writer lists that folder after each record. Whatever it has left below N is never read, and it learns that it is not the writer.
+To compare only with the record before would not do, as another paused writer may have just made that again.
+
+Records lie in folders of 1,000, three deep. So the head is found in three listings of one page each, in a folder as in S3, at any length. Names that count down would do it in one for S3, but a folder lists in no order.
+
+Large bodies are parts of 8 MiB, each an object with a random name. A multipart upload has no condition in this library, and leaves unseen parts when a process dies.
+
+**What failed.** When its folder was unmounted, the first build began a new archive on the mount point, and reported no lag. It now refuses an empty place where the cluster has noted an archive.
+It also added a run's first record before it told the cluster, so a store that was slow at that moment gave a gap at once.
+
+## A restore ends the run
+`restore` replays first, and then adds a record that names the new epoch's nonce. So a restore that fails ends nothing, and every other host finds that record and comes to the same backup, even if the old archiver was still running.
+The price is that a rehearsal would end the live cluster's archive. `--as-copy` only reads, and `--continue-after N` undoes the mistake. That takes the record's number so that it can stay in a unit file and do no harm.
+
+## Holding history
+| option | |
+|---|---|
+| the holds that subscribers have | They end a retention after the holder has died, and know nothing of disks. |
+| hold only the logs' compaction, and let the floor rise | It would keep less, as streams and diffs could go. But each replica would need the heads of cuts below its floor. Not built. |
+| **a note in the cut log, at which the floor waits** | It outlasts the archiver, a change of leader and a restart, and so does the lag that is computed from it. It rides on the next cut, and adds none. |
+
+The floor waits for `--hold` at most, since a rebuild replays from there. It also goes on once a disk has less than twice the evaluators' watermark plus the largest log server, which is well before writes would be refused.
+
+## The witness
+The archive's last cut has its epoch and its branch, and the cluster its id. A cluster whose lineage does not lead through that cut has gone back, however far it has run since. The archiver writes that into the cut log's note and exits, so `status` goes on saying it.
+A cluster that goes back and then repairs rows, all while no archiver runs, passes for one with a gap.

@@ -1,0 +1,85 @@
+"""An archive, with the commands that write and read it."""
+
+import json
+import shutil
+import subprocess
+from collections.abc import Mapping
+from datetime import datetime
+from pathlib import Path
+from typing import Any
+
+from .cluster import PORT, Cluster
+from .command import Command
+from .steps import status
+from .waiting import HarnessError, eventually
+
+
+def seconds(time: str) -> float:
+    return datetime.fromisoformat(time).timestamp()
+
+
+class Archive:
+    """By default it is a folder beside the cluster's. `environment` has the variables of its store."""
+
+    def __init__(self, cluster: Cluster, url: str | None = None, environment: Mapping[str, str] | None = None) -> None:
+        self.cluster, self.environment = cluster, dict(environment or {})
+        self.folder = cluster.folder / "archive"
+        self.url, self.restores = url or str(self.folder), 0
+
+    def start(self, *flags: object, cluster: Cluster | None = None) -> Command:
+        """An archiver of its cluster, or of another."""
+        # It inherits no variable that could name another store, or other credentials.
+        access = (cluster or self.cluster).access().items()
+        inherited = {name: value for name, value in access if name.startswith(("CUTWATER_", "LD_PRELOAD"))}
+        words = [self.cluster.binary, "archive", "--to", self.url, *flags]
+        return Command(*words, environment=inherited | self.environment)
+
+    def note(self, cluster: Cluster | None = None) -> dict[str, Any]:
+        """What the status says of it."""
+        return dict(*status(cluster or self.cluster).get("archives", []))
+
+    def catch_up(self, cluster: Cluster | None = None) -> str:
+        """Waits until it has a cut that is later than all so far, and gives the time of the latest before the call."""
+        cluster = cluster or self.cluster
+        time: str = status(cluster)["time"]
+
+        def has_passed() -> bool:
+            now = status(cluster)
+            return any(
+                it["time"] > time and seconds(now["time"]) - it["lag_ms"] / 1000 > seconds(time) + 0.0005
+                for it in now.get("archives", [])
+            )
+
+        eventually(has_passed)
+        return time
+
+    def records(self) -> list[Path]:
+        """Those of a folder, in order."""
+        return sorted(self.folder.glob("cuts/*/*/[0-9][0-9][0-9]"))
+
+    def cli(self, *words: object) -> subprocess.CompletedProcess[str]:
+        """Runs a command that reads it, and knows of no cluster."""
+        command = [self.cluster.binary, *map(str, words), "--archive", self.url]
+        return subprocess.run(command, capture_output=True, text=True, timeout=120, env=self.environment)
+
+    def run(self, *words: object) -> str:
+        """The output of one that must succeed."""
+        if (done := self.cli(*words)).returncode != 0:
+            raise HarnessError(f"{words} exited with {done.returncode}: {done.stderr}")
+        return done.stdout
+
+    def try_restore(self, *flags: object) -> subprocess.CompletedProcess[str]:
+        """Restores a copy into a folder that nothing uses."""
+        shutil.rmtree(self.cluster.folder / "copy", ignore_errors=True)
+        return self.cli("restore", "--as-copy", "--data", self.cluster.folder / "copy", *flags)
+
+    def restore(self, *flags: object, hosts: int = 1) -> tuple[Cluster, dict[str, Any]]:
+        """A new cluster on other ports, yet to be started, and what `restore` has printed on each of its hosts."""
+        files = {it.name: it.read_text() for it in self.cluster.folder.iterdir() if it.suffix in (".dl", ".toml")}
+        self.restores += 1
+        new = Cluster(files, hosts=hosts, port=PORT + 100 * self.restores)
+        new.secret, new.needs_init = self.cluster.secret, False
+        (new.folder / "secret").write_bytes(new.secret)
+        printed = {self.run("restore", "--data", new.data(host + 1), *flags) for host in range(hosts)}
+        assert len(printed) == 1, f"the hosts have restored different cuts: {printed}"
+        return new, json.loads(printed.pop())
