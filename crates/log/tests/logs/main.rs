@@ -5,6 +5,7 @@
 
 mod absence;
 mod admission;
+mod archive;
 mod batches;
 mod checker;
 mod checkpoints;
