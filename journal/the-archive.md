@@ -20,8 +20,11 @@ The cut log's entries name each log's head with a random mark. A replay compares
 
 **A backup may lack a source** that was only staged, and a source may come after it. Asking for such logs in the backup would bring bug 199 back. So a span of a source that has taken no write begins with its state, which is a few bytes.
 
-**A cut may end within a batch** of `alone` transactions, while a state has all of the batch. A backup saves that whole. For `restore --at` it would bring in what came after the time, which may be the very write to be undone.
-Half a batch cannot be saved, as its producer's `seq` and digest are of the whole. So a restore goes back to the last cut that divides none.
+**A cut may end within a batch** of `alone` transactions, while a state has all of the batch. Half a batch cannot be saved, as its producer's `seq` and digest are of the whole.
+
+**Wrong guess:** that a restore should go back to the last cut that divides no batch, lest it bring in what came after `--at`. With three sources that each wrote such batches every 0.25 s, no cut was whole:
+a restore went back by 33 s and 48,000 archived transactions. And a cut names a batch only once that is committed, so all of it was written before the cut's time. A restore now has it whole, as a backup does.
+The commit "Restore a divided batch whole, and let a standby add the last cuts" removes the first design.
 
 ## One writer
 | option | |

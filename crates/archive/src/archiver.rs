@@ -165,7 +165,8 @@ struct Archiver {
     cluster: Cluster,
     archive: Archive,
     options: Options,
-    id: u64,
+    /// It has none once it is ending, so that another takes over at once.
+    id: Option<u64>,
     /// Whether both the store and the cluster have served it.
     has_worked: bool,
     is_standing_by: bool,
@@ -194,7 +195,7 @@ impl BackupJob {
 
 impl Archiver {
     fn new(cluster: Cluster, archive: Archive, options: Options) -> Archiver {
-        let (id, backup) = (fastrand::u64(..), BackupJob::idle());
+        let (id, backup) = (Some(fastrand::u64(..)), BackupJob::idle());
         Archiver {
             cluster,
             archive,
@@ -214,6 +215,7 @@ impl Archiver {
             let why = "ignores the condition that an object be absent, so two archivers could fork an archive there";
             ensure!(self.archive.is_fit()?, Fatal(format!("the store of {} {why}", self.archive.name())));
         }
+        self.id.take_if(|_| is_ending);
         self.poll_backup();
         // The chain is read first, so a cluster that has not gone back has all of it.
         let active = self.active.take();
@@ -246,7 +248,7 @@ impl Archiver {
             _ => return Err(self.refuse(&head, verdict, &archives)?.into()),
         }
         let age = archives.time.saturating_sub(head.record.last.time);
-        if head.record.writer != self.id && age < TAKEOVER_MILLISECONDS {
+        if head.record.writer.is_some() && head.record.writer != self.id && !is_ending && age < TAKEOVER_MILLISECONDS {
             if !std::mem::replace(&mut self.is_standing_by, true) {
                 tracing::info!("standing by, as another archiver has just added to the archive");
             }

@@ -32,8 +32,8 @@ pub(crate) struct Record {
     /// The archive's random id.
     pub(crate) archive: u64,
     pub(crate) number: u64,
-    /// The random id of the process that wrote it.
-    pub(crate) writer: u64,
+    /// The random id of the process that wrote it, unless that was about to end.
+    pub(crate) writer: Option<u64>,
     pub(crate) kind: Kind,
     pub(crate) run: Run,
     /// The last cut so far.
@@ -195,7 +195,7 @@ pub(crate) mod tests {
     pub(crate) fn record(number: u64) -> Record {
         let last = Point { epoch: Epoch { began: 5, nonce: 1 }, cut: Cut(number), branch: None, time: number };
         let run = Run { number: 0, cluster: ClusterId(1), former: Vec::new(), after_time: 0, gaps: 0 };
-        Record { archive: 1, number, writer: 1, kind: Kind::Cuts, run, last, bytes: 0 }
+        Record { archive: 1, number, writer: None, kind: Kind::Cuts, run, last, bytes: 0 }
     }
 
     fn with_records(numbers: RangeInclusive<u64>) -> (tempfile::TempDir, Archive) {

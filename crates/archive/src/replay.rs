@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use cutwater_log::{Limit, Replayer};
+use cutwater_log::Replayer;
 use cutwater_protocol::{format_time, log::archive::SpanPage};
 use cutwater_runtime::{encode, process::FileDisk};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -36,7 +36,6 @@ pub(crate) type Segment<'a> = &'a mut dyn Iterator<Item = std::io::Result<SpanPa
 pub(crate) struct Replay<'a> {
     archive: &'a Archive,
     pub(crate) logs: Replayer,
-    backup: Listed,
     /// The last record that has no later cut.
     passed: Record,
 }
@@ -50,12 +49,12 @@ impl<'a> Replay<'a> {
         }
         let logs = Replayer::load(BufReader::new(body), Arc::new(FileDisk::open(scratch)?))?;
         ensure!(logs.point() == object.header.point, Damage::of(&object.name, "is of another cut than it says"));
-        Ok(Replay { archive, logs, backup, passed: object.header.after })
+        Ok(Replay { archive, logs, passed: object.header.after })
     }
 
     /// Goes on to the last cut at or before a time, or without one to the head. Returns whether the archive is known to reach the time.
     pub(crate) fn advance(&mut self, time: Option<u64>, head: &Head) -> Result<bool> {
-        let limit = Limit::Time(time.unwrap_or(u64::MAX));
+        let limit = time.unwrap_or(u64::MAX);
         self.read(time, head, |logs, segment| Ok(logs.advance(segment, limit)?))
     }
 
@@ -124,7 +123,7 @@ impl Archive {
         &self,
         (time, head): (Option<u64>, &Head),
         scratch: &Path,
-        is_unfit: impl Fn(&mut Replayer) -> bool,
+        is_unfit: impl Fn(&Replayer) -> bool,
     ) -> Result<(Replay<'_>, bool)> {
         let (name, backups) = (self.name(), self.backups()?);
         let first = backups.first().with_context(|| format!("{name} has no backup yet, so there is no good time"))?;
@@ -141,7 +140,7 @@ impl Archive {
                 }
             };
             match replay.advance(time, head) {
-                Ok(reaches) if !is_unfit(&mut replay.logs) => return Ok((replay, reaches)),
+                Ok(reaches) if !is_unfit(&replay.logs) => return Ok((replay, reaches)),
                 Ok(reaches) if unfit.is_none() => unfit = Some((replay, reaches)),
                 Err(error) if unfit.is_none() => return Err(error),
                 _ => break,
@@ -168,7 +167,7 @@ impl Archive {
     /// with the same arguments gets the same backup, until that cluster has.
     pub fn restore(&self, time: Option<u64>, is_copy: bool, scratch: &Path, out: impl Write) -> Result<()> {
         let mut head = self.last_record()?;
-        let (mut replay, mut reaches) = self.seek((time, &head), scratch, |logs| logs.last_undivided().is_none())?;
+        let (mut replay, mut reaches) = self.seek((time, &head), scratch, |_| false)?;
         let id = loop {
             let point = replay.logs.point();
             let (after, epochs) = match &head.record.kind {
@@ -184,12 +183,6 @@ impl Archive {
                 reaches = replay.advance(time, &head)?;
             }
         };
-        if let Some(cut) = replay.logs.last_undivided().filter(|&cut| cut < replay.logs.point().cut) {
-            let backup = replay.backup;
-            drop(replay);
-            replay = Replay::load(self, backup, &scratch.join(backup.record.to_string()))?;
-            replay.read(None, &head, |logs, segment| Ok(logs.advance(segment, Limit::Cut(cut))?))?;
-        }
         let mut out = BufWriter::new(out);
         replay.logs.save(id, &mut out)?;
         Ok(out.flush()?)
@@ -200,7 +193,7 @@ impl Archive {
         remember(&mut epochs, id);
         let record = Record {
             number: head.number + 1,
-            writer: 0,
+            writer: None,
             kind: Kind::Restored { after, epochs },
             ..head.record.clone()
         };

@@ -48,7 +48,7 @@ mod testimonies;
 pub use backup::{Backup, Summary};
 pub use consensus::{Seal, Waiver, has_run_since, identify, read_history, reseal};
 pub use recover::{Finding, Folder, Recovered, Recovery, RecoveryError, is_whole};
-pub use replayer::{Limit, Replayer, scan_cuts};
+pub use replayer::{Replayer, scan_cuts};
 pub use salvage::Salvage;
 pub use server::{LogServer, Settings};
 pub use startup::{has_run, last_registry_catalog, make_room, registry_catalog};

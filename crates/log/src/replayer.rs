@@ -8,14 +8,13 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     io::{self, Read, Write},
-    ops::RangeInclusive,
     sync::Arc,
 };
 
 use bytes::Bytes;
 use cutwater_log_client::cut_follower::slot;
 use cutwater_protocol::{
-    Cut, EntryId,
+    EntryId,
     log::{
         archive::{Point, SpanPage},
         backup::Header,
@@ -32,15 +31,6 @@ use crate::{
     machine::{CutEntry, Cuts, Effects, Head, LogEntry, Registry, State, StateMachine, Taken},
     storage::{EntryRange, LogFiles},
 };
-
-/// The last cut that a replay may take.
-#[derive(Clone, Copy, Debug)]
-pub enum Limit {
-    /// The last at or before this time, in milliseconds since 1970.
-    Time(u64),
-    /// The one with this number.
-    Cut(Cut),
-}
 
 /// The logs that the cuts in a page of the cut log move, and the latest of their times.
 pub fn scan_cuts(page: &SpanPage) -> io::Result<(BTreeSet<Publisher>, u64)> {
@@ -68,10 +58,6 @@ pub struct Replayer {
     cuts: Log,
     /// The registry, and the sources but for some that have taken no write.
     logs: BTreeMap<Publisher, Log>,
-    /// The stretches of cuts that are known to end within a batch, in order and apart.
-    divided: Vec<RangeInclusive<Cut>>,
-    /// By slot, the first cut that has named its present entry, if that is after the backup's.
-    entered: BTreeMap<usize, Cut>,
 }
 
 /// Where the sources' rows lie.
@@ -159,7 +145,7 @@ impl Replayer {
         let mut logs = BTreeMap::from_iter(states.into_iter().map(|(log, it)| (log, Log::new(it, scratch.files(log)))));
         let cuts = logs.remove(&Publisher::Cuts).expect("a backup has the cut log");
         point_of(&cuts.state)?;
-        Ok(Replayer { header, scratch, cuts, logs, divided: Vec::new(), entered: BTreeMap::new() })
+        Ok(Replayer { header, scratch, cuts, logs })
     }
 
     /// Its cut.
@@ -186,8 +172,8 @@ impl Replayer {
         catalog_of(&self.logs[&Publisher::Registry].state, &self.header)
     }
 
-    /// Takes the cuts of a segment that it lacks, up to a limit, and holds only a page at a time. Returns whether it has left any out.
-    pub fn advance(&mut self, segment: impl Iterator<Item = io::Result<SpanPage>>, limit: Limit) -> io::Result<bool> {
+    /// Takes the cuts of a segment that it lacks, up to a time, and holds only a page at a time. Returns whether it has left any out.
+    pub fn advance(&mut self, segment: impl Iterator<Item = io::Result<SpanPage>>, limit: u64) -> io::Result<bool> {
         let (before, mut is_limited) = (self.cuts().cut, false);
         for page in segment {
             let page = page?;
@@ -225,8 +211,8 @@ impl Replayer {
         Ok(())
     }
 
-    /// Takes the next cut that is queued, unless it is beyond a limit. Gives the exact changes of the sources' rows.
-    pub fn step(&mut self, limit: Limit) -> io::Result<Option<Vec<(Output, Changes)>>> {
+    /// Takes the next cut that is queued, unless it is after a time. Gives the exact changes of the sources' rows.
+    pub fn step(&mut self, limit: u64) -> io::Result<Option<Vec<(Output, Changes)>>> {
         let (before, mut changes) = (self.cuts().cut, Vec::new());
         while self.cuts().cut == before {
             let Some((end, data)) = self.cuts.queue.front().cloned() else { return Ok(None) };
@@ -259,19 +245,7 @@ impl Replayer {
         self.logs.iter().all(|(&publisher, log)| log.began.position <= self.cuts().head(slot(publisher)).position)
     }
 
-    /// The latest cut so far that ends within no batch, unless all since the backup's do. Only such a cut can be saved as it is.
-    pub fn last_undivided(&mut self) -> Option<Cut> {
-        let is_divided = |&(&log, it): &(&Publisher, &Log)| it.state.head != self.cuts().head(slot(log));
-        for slot in Vec::from_iter(self.logs.iter().filter(is_divided).map(|(&log, _)| slot(log))) {
-            self.note_divided(slot);
-        }
-        match self.divided.last().filter(|last| *last.end() == self.cuts().cut) {
-            Some(last) => Some(last.start().previous()).filter(|_| *last.start() > self.header.at.1),
-            None => Some(self.cuts().cut),
-        }
-    }
-
-    /// Writes a backup of its cut, with this id.
+    /// Writes a backup of its cut, with this id. As any backup, it has all of a batch within which that ends.
     pub fn save(mut self, id: u64, out: impl Write) -> io::Result<()> {
         let (catalog, point) = (self.catalog()?, self.point());
         self.logs.retain(|&log, it| {
@@ -288,37 +262,15 @@ impl Replayer {
         backup::write(out, &Header { id, at: (point.epoch, point.cut), sources, ..self.header }, pages)
     }
 
-    /// Applies an entry of the cut log, unless it is beyond a limit. Gives the logs that it moves. A new leader's first has no data,
+    /// Applies an entry of the cut log, unless it is after a time. Gives the logs that it moves. A new leader's first has no data,
     /// and is no cut.
-    fn take_cut(&mut self, end: EntryId, data: &[u8], limit: Limit) -> io::Result<Option<Vec<Publisher>>> {
+    fn take_cut(&mut self, end: EntryId, data: &[u8], limit: u64) -> io::Result<Option<Vec<Publisher>>> {
         let entry = if data.is_empty() { CutEntry::default() } else { CutEntry::decode(data).map_err(invalid)? };
-        let (cut, time) = (self.cuts().cut.next(), self.cuts().time.max(entry.time));
-        let is_beyond = match limit {
-            Limit::Time(last) => time > last,
-            Limit::Cut(last) => cut > last,
-        };
-        if is_beyond {
+        if self.cuts().time.max(entry.time) > limit {
             return Ok(None);
-        }
-        for &(slot, head) in &entry.heads {
-            let before = self.cuts().head(slot);
-            if head.end > before.end {
-                self.entered.insert(slot, cut);
-            } else if head > before {
-                self.note_divided(slot);
-            }
         }
         self.cuts.state.apply(end, data, &mut Effects::default())?;
         Ok(Some(entry.heads.iter().map(|&(slot, _)| log_in(slot)).collect()))
-    }
-
-    /// The cuts so far that name the present entry of a slot have ended within it.
-    fn note_divided(&mut self, slot: usize) {
-        let mut first = self.entered.get(&slot).copied().unwrap_or(self.header.at.1);
-        while let Some(earlier) = self.divided.pop_if(|earlier| earlier.end().next() >= first) {
-            first = first.min(*earlier.start());
-        }
-        self.divided.push(first..=self.cuts().cut);
     }
 
     /// The log of a page, which begins with the page's state if it has none yet.

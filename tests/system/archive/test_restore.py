@@ -1,4 +1,4 @@
-"""A restore from an archive gives exactly one archived cut, and only the restored cluster can then add to the archive."""
+"""A restore gives exactly one archived cut, and only the restored cluster can then add to the archive."""
 
 import json
 import os
@@ -108,16 +108,19 @@ def test_after_a_restore_only_the_new_cluster_adds_to_the_archive():
             again = archive.start()
             assert wait_for(again.has_ended) and "has been restored" in again.said()
 
-            # A signal has it add the latest cuts.
+            # A signal has even a standby add the latest cuts.
+            standby = archive.start(cluster=new)
+            eventually(lambda: "standing by" in standby.said() or "is active" in standby.said())
+            successor.process.kill()
             new.write("s", insert={"item": [[5]]})
-            successor.process.terminate()
-            assert successor.process.wait() == 0
+            standby.process.terminate()
+            assert standby.process.wait() == 0
         for flags, expected in ([], [1, 3, 5]), (["--at", after], [2]):
             with archive.restore("--as-copy", *flags)[0] as copy:
                 assert items(copy, "s") == expected
 
 
-def test_a_restore_never_goes_beyond_its_cut_to_the_end_of_a_batch():
+def test_a_restore_within_a_batch_has_all_of_it_as_that_was_written_by_then():
     with Cluster(FILES) as cluster:
         archive = Archive(cluster)
         archive.start()
@@ -125,18 +128,13 @@ def test_a_restore_never_goes_beyond_its_cut_to_the_end_of_a_batch():
         archive.catch_up()
         batch = {"transactions": [{"insert": {"item": [row]}, "alone": True} for row in numbers(1, 300)]}
         cluster.await_cut("s", cluster.ok("source:s", "POST", "/v1/sources/s/batches", batch)["position"])
+        cluster.write("s", insert={"item": [[300]]})
         archive.catch_up()
-        logged = run_log(cluster)
-        within = next(it["time"] for it in logged[1:] if it["time"] < logged[-1]["time"])
-        restored, printed = archive.restore("--as-copy", "--at", within)
-        assert positions_at(cluster, printed["cut"])["s"] == 1
+        first = cluster.ok("operator", "GET", "/v1/sources/s/transactions?after=1&limit=1&cuts=true")
+        restored, printed = archive.restore("--as-copy", "--at", first["time"])
+        assert printed["time"] == first["time"] and 1 < positions_at(cluster, printed["cut"])["s"] < 300
         with restored:
-            assert items(restored, "s") == [0]
-
-
-def run_log(cluster):
-    lines = cluster.ok("operator", "GET", "/v1/sources/s/transactions?after=0&limit=300&cuts=true")
-    return [json.loads(line) for line in lines.splitlines()]
+            assert items(restored, "s") == list(range(300))
 
 
 def test_damage_is_an_error_that_names_the_last_good_time():

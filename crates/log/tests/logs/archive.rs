@@ -2,19 +2,17 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     sync::Arc,
     time::Duration,
 };
 
-use cutwater_log::{Limit, Replayer, Settings, scan_cuts};
-use cutwater_protocol::{
-    Cut,
-    log::{
-        Reply, Request, Tip, Transaction,
-        archive::{ArchiveChange, ArchiveNote, Point, Span, SpanPage, Standing},
-        backup::{self, Export, Exported, MAGIC},
-        batch::{BatchBuilder, Header},
-    },
+use cutwater_log::{Replayer, Settings, scan_cuts};
+use cutwater_protocol::log::{
+    Reply, Request, Tip, Transaction,
+    archive::{ArchiveChange, ArchiveNote, Point, Span, SpanPage, Standing},
+    backup::{self, Export, Exported, MAGIC},
+    batch::{BatchBuilder, Header},
 };
 use cutwater_rows::{Changes, Sign};
 use cutwater_runtime::{record, simulated::SimulatedDisk};
@@ -144,6 +142,10 @@ fn apply(rows: &mut Rows, source: usize, relation: usize, changes: &Changes) {
     }
 }
 
+fn digest(rows: &Rows) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(rows)
+}
+
 fn rows_of(replayer: &Replayer) -> Rows {
     let mut rows = Rows::new();
     for source in 0..SOURCES {
@@ -183,7 +185,7 @@ fn run(seed: u64) -> usize {
     let (mut rows, mut history) = (rows_of(&stepped), BTreeMap::new());
     for segment in &segments {
         stepped.enqueue(pages(segment)).unwrap();
-        while let Some(changes) = stepped.step(Limit::Time(u64::MAX)).unwrap() {
+        while let Some(changes) = stepped.step(u64::MAX).unwrap() {
             for (output, changes) in changes {
                 let Publisher::Source(SourceId(source)) = output.publisher else { panic!("{output:?}") };
                 apply(&mut rows, source, output.relation, &changes);
@@ -192,36 +194,23 @@ fn run(seed: u64) -> usize {
                 let marks = rows.iter().filter(|row| (row.0, row.1) == (source, MARKS)).count();
                 assert_eq!(marks as u64, stepped.cuts().head(1 + source).position.0);
             }
-            let digests = rows
-                .iter()
-                .map(|(source, relation, row)| (*source, *relation, row.len(), row[..row.len().min(16)].to_vec()));
-            history.insert(stepped.point().cut, Vec::from_iter(digests));
+            history.insert(stepped.point().time, (stepped.point().cut, digest(&rows)));
         }
     }
     assert_eq!(stepped.point(), last);
     let end = Tip { cut: last.cut, ..tip(&mut cluster) };
     assert!(rows == rows_of(&load(&back_up(&mut cluster, &end, SOURCES))), "the replay ends where the logs do");
 
-    let replay_to = |cut| {
-        let mut replayer = load(&backup);
-        segments.iter().find(|segment| replayer.advance(pages(segment), Limit::Cut(cut)).unwrap());
-        replayer
-    };
-    let is_at = |replayer: &Replayer, cut: Cut| {
-        let digests = rows_of(replayer)
-            .into_iter()
-            .map(|(source, relation, row)| (source, relation, row.len(), row[..row.len().min(16)].to_vec()));
-        replayer.point().cut == cut && history.get(&cut).is_none_or(|rows| digests.eq(rows.iter().cloned()))
-    };
-    let changed = history.iter().zip(history.values().skip(1)).filter(|((_, rows), next)| rows != next);
-    let tried = cluster.world.rng().choose_multiple(changed.map(|((&cut, _), _)| cut), 6);
-    let divided = tried.into_iter().filter(|&cut| {
-        let mut replayer = replay_to(cut);
-        assert!(is_at(&replayer, cut), "the rows at cut {cut}");
-        let (whole, mut saved) = (replayer.last_undivided().unwrap(), Vec::new());
-        replay_to(whole).save(2, &mut saved).unwrap();
-        assert!(is_at(&load(&saved), whole), "a backup of cut {whole}");
-        whole < cut
+    let changed = history.iter().zip(history.values().skip(1)).filter(|((_, at), next)| at.1 != next.1);
+    let tried = cluster.world.rng().choose_multiple(changed.map(|(it, _)| it), 6);
+    let divided = tried.into_iter().filter(|&(&time, &expected)| {
+        let (mut replayer, mut saved) = (load(&backup), Vec::new());
+        segments.iter().find(|segment| replayer.advance(pages(segment), time).unwrap());
+        assert_eq!((replayer.point().cut, digest(&rows_of(&replayer))), expected);
+        replayer.save(2, &mut saved).unwrap();
+        let restored = load(&saved);
+        assert!(!restored.knows_rows() || digest(&rows_of(&restored)) == expected.1, "a backup of {expected:?}");
+        !restored.knows_rows()
     });
     divided.count()
 }
