@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash},
     sync::Arc,
     time::Duration,
 };
@@ -27,8 +27,8 @@ const SOURCES: usize = 3;
 /// It takes no write before the backup, which lacks it.
 const LATE: SourceId = SourceId(2);
 
-/// Each row with its source and its relation.
-type Rows = BTreeSet<(usize, usize, Vec<u8>)>;
+/// Each row's source, relation and hash.
+type Rows = BTreeSet<(usize, usize, u64)>;
 
 /// Repeats a request until a log answers it.
 fn ask(cluster: &mut Cluster, request: Request) -> Reply {
@@ -114,7 +114,9 @@ fn write(cluster: &mut Cluster, source: SourceId) {
         1 => transactions[0].clears.push(2),
         2 | 3 => {
             let mut batch = BatchBuilder::default();
-            transactions.iter().for_each(|it| batch.push_transaction(&it.deletes, &it.inserts));
+            // So many that their cuts have several times.
+            let more = Vec::from_iter((0..60).map(|_| cluster.transaction()));
+            transactions.iter().chain(&more).for_each(|it| batch.push_transaction(&it.deletes, &it.inserts));
             cluster.send(Request::Write { source, batch: batch.finish(Header::default()).with_changes_alone() });
             return;
         }
@@ -137,13 +139,13 @@ fn load(backup: &[u8]) -> Replayer {
 
 fn apply(rows: &mut Rows, source: usize, relation: usize, changes: &Changes) {
     for (sign, row) in changes.iter() {
-        let row = (source, relation, row.as_bytes().to_vec());
+        let row = (source, relation, digest(row.as_bytes()));
         assert!(if sign == Sign::Insert { rows.insert(row) } else { rows.remove(&row) }, "a change is exact");
     }
 }
 
-fn digest(rows: &Rows) -> u64 {
-    BuildHasherDefault::<DefaultHasher>::new().hash_one(rows)
+fn digest(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
 }
 
 fn rows_of(replayer: &Replayer) -> Rows {
@@ -206,10 +208,10 @@ fn run(seed: u64) -> usize {
     let divided = tried.into_iter().filter(|&(&time, &expected)| {
         let (mut replayer, mut saved) = (load(&backup), Vec::new());
         segments.iter().find(|segment| replayer.advance(pages(segment), time).unwrap());
-        assert_eq!((replayer.point().cut, digest(&rows_of(&replayer))), expected);
+        assert_eq!((replayer.point().cut, digest(rows_of(&replayer))), expected);
         replayer.save(2, &mut saved).unwrap();
         let restored = load(&saved);
-        assert!(!restored.knows_rows() || digest(&rows_of(&restored)) == expected.1, "a backup of {expected:?}");
+        assert!(!restored.knows_rows() || digest(rows_of(&restored)) == expected.1, "a backup of {expected:?}");
         !restored.knows_rows()
     });
     divided.count()
