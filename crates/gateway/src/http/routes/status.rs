@@ -447,6 +447,7 @@ mod tests {
         let nodes = layout.iter().map(|(id, node)| (id, reported(node))).collect();
         let (floor, floor_holders, seal_is_overdue) = (cut, Vec::new(), false);
         let reported = log::Status {
+            archives: Vec::new(),
             stale: Vec::new(),
             tenant_failures: Default::default(),
             gaps: BTreeMap::new(),
