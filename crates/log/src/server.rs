@@ -452,7 +452,7 @@ impl LogServer {
             self.end_rest(next)?;
             if self.replicas[self.compacting].begin_housekeeping(
                 io,
-                &self.outlet,
+                &mut self.outlet,
                 self.catalog.format,
                 self.settings.retention,
             )? {

@@ -145,8 +145,8 @@ impl Stream {
     }
 
     /// Writes the cuts that it has only in memory, unless it is within one.
-    pub fn flush(&mut self) -> Result<(), Fatal> {
-        Ok(self.content.as_mut().filter(|content| content.is_whole).map_or(Ok(()), Content::flush)?)
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.content.as_mut().filter(|content| content.is_whole).map_or(Ok(()), Content::flush)
     }
 
     pub(crate) fn take_back(&mut self) -> Result<(), Fatal> {

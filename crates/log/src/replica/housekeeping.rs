@@ -66,7 +66,7 @@ impl Replica {
     pub(crate) fn begin_housekeeping(
         &mut self,
         io: &mut dyn Io,
-        outlet: &Outlet,
+        outlet: &mut Outlet,
         format: u32,
         retention: Duration,
     ) -> io::Result<bool> {
@@ -88,7 +88,12 @@ impl Replica {
             if self.ask_for_image(io, retention) {
                 return Ok(true);
             }
-            self.housekeeping.job = self.write_checkpoint(io, outlet, format).or_else(|| self.write_index(io));
+            let checkpoint = self.write_checkpoint(io, outlet, format);
+            // A start can use it only if the stream's files have its cut.
+            if checkpoint.is_some() && io.disk().check_room_to_compact(CHECKPOINT_BYTES).is_ok() {
+                outlet.stream_mut(self.log).flush()?;
+            }
+            self.housekeeping.job = checkpoint.or_else(|| self.write_index(io));
         }
         if !self.is_housekeeping() && !self.is_replaying() {
             self.housekeeping.job = self.scrub(io);

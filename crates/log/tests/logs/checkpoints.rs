@@ -68,6 +68,21 @@ fn a_start_reads_no_more_of_a_longer_history_and_can_still_read_any_of_it_back()
 }
 
 #[test]
+fn a_start_can_use_the_last_checkpoint_though_no_later_cut_has_rows() {
+    let mut cluster = aged(600 * SECOND, 1500);
+    stop(&mut cluster, &SERVERS);
+    let disk = cluster.world.disk(SERVERS[0]);
+    let checkpoints = Vec::from_iter(disk.list().unwrap().into_iter().filter(|name| name.ends_with(".checkpoint")));
+    checkpoints.iter().rev().skip(1).for_each(|name| disk.remove(name).unwrap());
+    let before = disk.bytes_read();
+    SERVERS.into_iter().for_each(|server| cluster.world.start(server));
+    cluster.write(SOURCE);
+    cluster.world.run_for(5 * SECOND);
+    let read = cluster.world.disk(SERVERS[0]).bytes_read() - before;
+    assert!(read < 40 << 20, "{read} bytes, of 60 MB of entries");
+}
+
+#[test]
 fn a_replica_that_has_lost_its_stream_or_its_checkpoints_needs_no_other() {
     let cases: [fn(&dyn Disk); 5] = [
         |disk| remove(disk, &["stream-"]),
