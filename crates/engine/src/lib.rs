@@ -31,7 +31,7 @@ pub use crate::{
     division::{Division, Share},
     eval::sampler::Turn,
     planner::explain,
-    program::{DeltaRules, ranked::evaluate_ranked},
+    program::{DeltaRules, adoption::Adoption, ranked::evaluate_ranked},
     work::{Patience, WorkLimit},
 };
 

@@ -22,7 +22,7 @@ use cutwater_datalog::{
 };
 use cutwater_engine::{Budget, DeltaRules, Evaluator, OverBudget, Part, Transaction};
 use cutwater_plan::{Constant, Plan, QueryId, RuleError};
-use cutwater_rows::{Changes, ChangesBuilder, Sign};
+use cutwater_rows::{Changes, ChangesBuilder, Digest, Sign};
 use cutwater_store::parallel::Parallelism;
 use cutwater_tenant::{Basis, Outcome, PublicView, Tenant};
 use fastrand::Rng;
@@ -53,6 +53,56 @@ fn the_delta_rule_evaluator_agrees_with_the_reference() {
 #[test]
 fn an_evaluator_that_is_restored_after_each_step_agrees_with_the_reference() {
     check_programs(|plan, rng| Restoring::new(plan, parallelism(rng)));
+}
+
+/// The earlier version lacks some rules, or has them twice, and its image is of any batch. The later one is restored after each
+/// step. Then the two change places.
+#[test]
+fn a_version_that_adopts_the_tables_of_another_agrees_with_the_reference() {
+    let adopted = std::cell::Cell::new(0);
+    for_each_story(|story, rng| {
+        if story.seed % 3 > 0 {
+            return;
+        }
+        let plan = compile(&[story.case.program()]).unwrap();
+        let mut earlier = plan.clone();
+        for stratum in &mut earlier.strata {
+            match rng.u8(..8) {
+                0 if stratum.rules.len() > 1 => _ = stratum.rules.remove(rng.usize(..stratum.rules.len())),
+                1 => stratum.rules.extend(stratum.rules.first().cloned()),
+                _ => {}
+            }
+        }
+        let adopting = |[old, new]: [&Plan; 2], rng: &mut Rng| {
+            let (mut running, mut evaluator) =
+                (DeltaRules::new(old), DeltaRules::with_parallelism(new, parallelism(rng)));
+            running = running.with_memory(1 << 22);
+            running
+                .step(story.batches[..rng.usize(1..=BATCHES)].iter().map(|it| transaction(old, &it.changes)).collect());
+            if running.exhausted().is_none() {
+                let image = restoring::save(&mut running).unwrap();
+                adopted.update(|count| count + restoring::adopt(&mut evaluator, [old, new], &image).iter().len());
+            }
+            evaluator
+        };
+        let first = rng.usize(..BATCHES);
+        check_until_error(
+            Restoring::of(adopting([&earlier, &plan], rng), &plan, parallelism(rng)),
+            (story, &plan),
+            &mut &story.batches[first..],
+            (false, false),
+            rng,
+        );
+
+        let all = story.batches[..=first].iter().flat_map(|batch| transaction(&earlier, &batch.changes));
+        let (all, both) = (Vec::from_iter(all), [adopting([&plan, &earlier], rng), DeltaRules::new(&earlier)]);
+        let [with, without] = both.map(|evaluator| {
+            let results = evaluator.with_memory(1 << 22).step(vec![all.clone()]);
+            results.first().map(|rows| rows.iter().map(|(output, rows)| Digest::of(output.0, rows)).sum::<Digest>())
+        });
+        assert_eq!(with, without, "the rows of the earlier version");
+    });
+    assert!(3 * adopted.get() > STORIES.len(), "only {} versions have adopted anything", adopted.get());
 }
 
 /// Each derived relation is the answer of a query. Queries come and go, and commits run out of fuel.

@@ -231,7 +231,7 @@ pub enum Twin {
 }
 
 /// How a stratum keeps its rows.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Maintenance {
     /// Not at all: they are an output that no rule reads, and none can have two derivations.
     Stateless,

@@ -98,9 +98,16 @@ impl Derived {
         self.with_join(run, |join, rounds| {
             join.pass.is_rewound = is_rewound;
             join.code.strata.iter().try_for_each(|stratum| {
+                let uncounted_in =
+                    |join: &Join, table| if join.scratch.is_adopted(table) { Uncounted::Changes } else { uncounted };
                 for summary in stratum.summaries.range() {
-                    timed(join, Account::Table(join.store.summaries[summary].table), |join| {
-                        match join.context.threading {
+                    let (source, table) =
+                        (join.store.summaries[summary].shape.source, join.store.summaries[summary].table);
+                    let uncounted = uncounted_in(join, table);
+                    // An adopted table has rows that are not touched.
+                    let are_all_touched = uncounted == Uncounted::Changes || !join.scratch.is_adopted(source);
+                    timed(join, Account::Table(table), |join| {
+                        match join.context.threading.filter(|_| are_all_touched) {
                             Some(_) => join.store.refresh_own(summary, uncounted, join.context, join.meter),
                             None => {
                                 join.store.refresh(summary, uncounted, join.context.symbols_or(join.shared), join.meter)
@@ -109,6 +116,8 @@ impl Derived {
                     })?;
                 }
                 join.maintenance = stratum.maintenance;
+                let uncounted =
+                    join.code.numbers(stratum.tables).first().map_or(uncounted, |&it| uncounted_in(join, it));
                 Rules { join, stratum, rounds, pruner: Pruner::new(&stratum.prunings), collect_at: 0, price: 0 }
                     .run(uncounted, from_scratch)
             })
@@ -128,17 +137,26 @@ impl Derived {
         })
     }
 
-    /// Between steps: writes all but its code.
+    /// Between steps: writes all but its code, and of that the constants. Their words depend on what the symbols had before.
     pub(crate) fn save(&self, to: &mut image::Writer) -> io::Result<()> {
-        let Derived { code: _, store, rounds } = self;
+        let Derived { code, store, rounds } = self;
+        code.registers.save(to)?;
+        code.symbols.save(to)?;
         rounds.save(to)?;
         store.save(to)
     }
 
     /// Takes what one with the same code has saved.
     pub(crate) fn restore(&mut self, from: &mut image::Reader) -> io::Result<()> {
+        (self.code.registers, self.code.symbols) = (Image::load(from)?, Image::load(from)?);
         self.rounds = Image::load(from)?;
         self.store.restore(from)
+    }
+
+    /// Takes from another version, between its steps, the table that is the `same` as each of its own, if any is.
+    pub(crate) fn adopt(&mut self, mut old: Derived, same: &[Option<TableId>]) {
+        self.rounds = old.rounds;
+        (0..).zip(same).for_each(|(own, same)| same.iter().for_each(|&its| self.store.adopt(own, &mut old.store, its)));
     }
 
     /// Whether its tables may hold texts that are neither in its inputs nor among its constants.

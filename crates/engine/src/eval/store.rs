@@ -149,6 +149,15 @@ impl Store {
         })
     }
 
+    /// Fills a table with one of another store, and a summary with its heaps too.
+    pub(crate) fn adopt(&mut self, own: TableId, from: &mut Store, its: TableId) {
+        self.tables[own as usize].adopt(replace(&mut from.tables[its as usize], Table::new([].into(), 0)));
+        let summaries = self.summaries.iter_mut().find(|it| it.table == own);
+        if let Some((summary, old)) = summaries.zip(from.summaries.iter_mut().find(|it| it.table == its)) {
+            summary.accumulator = old.accumulator.take();
+        }
+    }
+
     /// Brings a summary up to date with its source.
     pub fn refresh(&mut self, at: usize, uncounted: Uncounted, symbols: &Symbols, meter: &mut Meter) -> Metered {
         let summary = &mut self.summaries[at];

@@ -1,4 +1,4 @@
-//! A program's [image](cutwater_store::image). Its code is not in it: planning that again gives the same tables and the same constants.
+//! A program's [image](cutwater_store::image). Its code is not in it: planning that again gives the same steps and the same tables.
 //!
 //! To restore one is a load that has its tables already. Like a load it gives all the rows of its outputs, and derives those that are not stored.
 
@@ -27,6 +27,11 @@ impl DeltaRules {
         self.held as u64
     }
 
+    /// Whether it has begun its first result, or has been restored.
+    pub fn has_loaded(&self) -> bool {
+        self.uncounted == Uncounted::Changes
+    }
+
     /// Writes all that it has derived. It must have given its last result whole, and have been given no row since.
     pub fn save(&mut self, to: &mut Writer) -> io::Result<()> {
         assert!(self.input.is_empty() && self.pull().is_none(), "an image in the middle of a step");
@@ -47,14 +52,9 @@ impl DeltaRules {
         from: &mut Reader,
         map: impl Fn(RelationId, Changes) -> T + Sync,
     ) -> io::Result<Vec<T>> {
-        self.derived.restore(from)?;
-        (self.context.symbols, self.collector) = (Image::load(from)?, Image::load(from)?);
-        let (undefined, parallelism) = (Image::load(from)?, self.context.parallelism);
-        let (store, symbols) = (&self.derived.store, &self.context.symbols);
-        if !(symbols.is_sound(parallelism) && store.tables.iter().all(|table| table.is_sound(parallelism))) {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "a table was corrupt when it was saved"));
-        }
-        self.held = store.size().bytes + symbols.bytes() as i64;
+        self.read_tables(from)?;
+        let undefined = Image::load(from)?;
+        self.held = self.derived.store.size().bytes + self.context.symbols.bytes() as i64;
         let is_within_limits = self.metered(Derived::derive_unstored).is_ok() && self.fits();
         if !is_within_limits {
             return Err(io::Error::other("it exceeds the program's limits"));
@@ -63,6 +63,19 @@ impl DeltaRules {
         (self.uncounted, self.is_up_to_date, self.context.undefined) = (Uncounted::Changes, true, undefined);
         self.commit();
         Ok(parts)
+    }
+
+    /// Reads its tables and its symbols, and checks them.
+    pub(super) fn read_tables(&mut self, from: &mut Reader) -> io::Result<()> {
+        self.derived.restore(from)?;
+        (self.context.symbols, self.collector) = (Image::load(from)?, Image::load(from)?);
+        let (tables, parallelism) = (&self.derived.store.tables, self.context.parallelism);
+        let is_sound = self.context.symbols.is_sound(parallelism) && tables.iter().all(|it| it.is_sound(parallelism));
+        if is_sound {
+            Ok(())
+        } else {
+            Err(io::Error::new(io::ErrorKind::InvalidData, "a table was corrupt when it was saved"))
+        }
     }
 
     /// Takes the pieces that have been derived, and encodes the outputs that are stored.

@@ -24,6 +24,8 @@ pub struct InputLoader {
     pub table: TableId,
     /// Whether the table is recursive.
     ranked: bool,
+    /// Whether its table has been adopted, and this transaction brings most of its rows again.
+    pub is_recounting: bool,
     /// Whether it has all columns, and so a row for each of the input's.
     is_whole: bool,
     /// Where each of its words is among those that are decoded.
@@ -34,7 +36,8 @@ pub struct InputLoader {
 
 impl InputLoader {
     pub fn new(input: RelationId, columns: Box<[usize]>, table: TableId, ranked: bool) -> InputLoader {
-        InputLoader { input, columns, table, ranked, is_whole: false, offsets: Vec::new(), counted: Default::default() }
+        let (is_recounting, is_whole, offsets, counted) = Default::default();
+        InputLoader { input, columns, table, ranked, is_recounting, is_whole, offsets, counted }
     }
 }
 
@@ -69,7 +72,7 @@ impl Loaders {
             table.reserve(rows);
             (table.bytes() - before) as i64
         };
-        self.all.iter().filter(|loader| loader.input == input && loader.is_whole).map(reserve).sum()
+        self.all.iter().filter(|it| it.input == input && it.is_whole && !it.is_recounting).map(reserve).sum()
     }
 
     /// Counts a chunk of an input, and logs it unless it `is_final`. `pending` has, by table, the recursive rows to overdelete.
@@ -150,6 +153,9 @@ impl Loaders {
         for loader in &mut self.all {
             loader.counted = Default::default();
             let table = &mut store.tables[loader.table as usize];
+            if std::mem::take(&mut loader.is_recounting) {
+                table.untouch_unchanged();
+            }
             if is_large { table.sort_touched() } else { table.order_touched() }
         }
     }

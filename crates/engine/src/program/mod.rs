@@ -10,6 +10,7 @@
 //! depend on how the program came to that cut. Meanwhile a step may add that much to what was there, all of which may be garbage or
 //! about to be deleted. A step that goes beyond either, or its [`WorkLimit`], is left half done, and the evaluator does nothing more.
 
+pub(crate) mod adoption;
 mod blame;
 mod image;
 pub(crate) mod loader;
@@ -134,7 +135,11 @@ impl DeltaRules {
 
     /// The same for a plan that keeps tenants apart by these columns. If it is exhausted, it says by whom.
     pub fn with_tenants(plan: &Plan, tenants: &Preserved, parallelism: Parallelism) -> DeltaRules {
-        let mut context = Context { parallelism, threading: Some(Threading::Always), ..Context::default() };
+        DeltaRules::with_symbols(plan, tenants, parallelism, Symbols::default())
+    }
+
+    fn with_symbols(plan: &Plan, tenants: &Preserved, parallelism: Parallelism, symbols: Symbols) -> DeltaRules {
+        let mut context = Context { symbols, parallelism, threading: Some(Threading::Always), ..Context::default() };
         let mut loaders = Vec::new();
         let plan = &rewrite(plan, None);
         let tenants = &if tenants.is_empty() {
@@ -370,13 +375,22 @@ impl DeltaRules {
     /// Begins to encode the rows with one change, of the next output from this place on that has any changes.
     fn encode_from(&mut self, place: usize, change: i64) -> Phase {
         let has_changes = |(_, id): &(_, &RelationId)| {
-            !self.derived.store.tables[id.0].touched().is_empty() || !self.scratch.outputs[id.0].is_empty()
+            !self.derived.store.tables[id.0].touched().is_empty()
+                || !self.scratch.outputs[id.0].is_empty()
+                || self.scratch.is_adopted(id.0 as TableId)
         };
         let Some((place, output)) = self.outputs.iter().enumerate().skip(place).find(has_changes) else {
             return self.end_step();
         };
-        let rows =
-            if let Cow::Owned(rows) = self.derived.store.tables[output.0].changed(change) { Some(rows) } else { None };
+        let table = &self.derived.store.tables[output.0];
+        let rows = match table.changed(change) {
+            // The first result has all rows.
+            _ if self.scratch.is_adopted(output.0 as TableId) => {
+                Some(table.present_ids().take_while(|_| change > 0).collect())
+            }
+            Cow::Owned(rows) => Some(rows),
+            Cow::Borrowed(_) => None,
+        };
         let rows = self.grouped(*output, rows.as_deref()).or(rows);
         let all = rows.as_ref().map_or(self.derived.store.tables[output.0].touched().len(), Vec::len);
         let count = (all / (2 * self.context.parallelism.rows())).clamp(all.min(1), SECTIONS);
@@ -451,6 +465,7 @@ impl DeltaRules {
 
     fn commit(&mut self) {
         self.scratch.pending.iter_mut().for_each(table::clear);
+        self.scratch.adopted.clear();
         self.collector.before_commit(&self.derived.store.tables);
         self.derived.store.commit();
         self.sweep();

@@ -2,8 +2,8 @@
 
 use std::io::{self, Read, Write};
 
-use cutwater_engine::{DeltaRules, Evaluator, Exhausted, Part};
-use cutwater_plan::Plan;
+use cutwater_engine::{Adoption, DeltaRules, Evaluator, Exhausted, Part};
+use cutwater_plan::{Plan, preserved::Preserved};
 use cutwater_rows::Digest;
 use cutwater_store::{
     image::{Label, Reader, Writer},
@@ -25,8 +25,12 @@ pub struct Restoring {
 
 impl Restoring {
     pub fn new(plan: &Plan, parallelism: Parallelism) -> Restoring {
-        let (inner, plan) = (DeltaRules::with_parallelism(plan, parallelism), plan.clone());
-        Restoring { inner, plan, parallelism, digest: Digest::default(), unfinished: 0, has_rows: false }
+        Restoring::of(DeltaRules::with_parallelism(plan, parallelism), plan, parallelism)
+    }
+
+    /// One that begins as this evaluator of the plan, which has given no result yet.
+    pub fn of(inner: DeltaRules, plan: &Plan, parallelism: Parallelism) -> Restoring {
+        Restoring { inner, plan: plan.clone(), parallelism, digest: Digest::default(), unfinished: 0, has_rows: false }
     }
 }
 
@@ -37,11 +41,24 @@ pub fn save(evaluator: &mut DeltaRules) -> io::Result<Vec<u8>> {
     evaluator.save(&mut writer).and_then(|()| writer.finish()).map(|()| image)
 }
 
-/// Gives the digest of its outputs.
-pub fn restore(evaluator: &mut DeltaRules, image: &[u8]) -> io::Result<Digest> {
+fn read<T>(image: &[u8], take: impl FnOnce(&mut Reader) -> io::Result<T>) -> io::Result<T> {
     let read_at = &|offset: u64, into: &mut [u8]| (&image[offset as usize..]).read_exact(into);
     let mut reader = Reader::new(LABEL, (read_at, image.len() as u64), Parallelism::default().with_at_most(1))?;
-    Ok(evaluator.restore(&mut reader, |output, rows| Digest::of(output.0, &rows))?.into_iter().sum())
+    take(&mut reader)
+}
+
+/// Gives the digest of its outputs.
+pub fn restore(evaluator: &mut DeltaRules, image: &[u8]) -> io::Result<Digest> {
+    let digests = read(image, |reader| evaluator.restore(reader, |output, rows| Digest::of(output.0, &rows)))?;
+    Ok(digests.into_iter().sum())
+}
+
+/// Fills an evaluator of the second plan from an image of the first, unless they have too little in common.
+pub fn adopt(evaluator: &mut DeltaRules, [old, new]: [&Plan; 2], image: &[u8]) -> Option<()> {
+    let none = &Preserved::new();
+    let adoption = Adoption::new((old, none), (new, none), Parallelism::default().with_at_most(1))?;
+    read(image, |reader| adoption.fill(evaluator, reader)).unwrap();
+    Some(())
 }
 
 impl Evaluator for Restoring {

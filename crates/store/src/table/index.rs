@@ -150,6 +150,26 @@ impl Table {
         place as IndexId
     }
 
+    /// Takes the rows of another table with the same columns. It keeps its own indexes, and builds those that the other lacks.
+    pub fn adopt(&mut self, other: Table) {
+        let wanted = std::mem::replace(self, other).indexes;
+        let mut known = std::mem::take(&mut self.indexes);
+        let fill = |mut index: Index| {
+            let is_same = |old: &&mut Index| match &index {
+                Index::Hash(key, _) => old.is(key, None),
+                Index::Interval(interval) => old.is(&interval.key, Some(interval.ends)),
+                Index::Dropped => false,
+            };
+            match known.iter_mut().find(is_same) {
+                Some(old) => index = std::mem::replace(old, Index::Dropped),
+                None => index.add(&self.records, &Vec::from_iter(self.ids()), self.bound()),
+            }
+            index
+        };
+        self.indexes = wanted.into_iter().map(fill).collect();
+        self.measure();
+    }
+
     /// How many indexes a row has to enter.
     pub fn index_count(&self) -> usize {
         self.indexes.len()

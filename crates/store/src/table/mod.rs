@@ -344,6 +344,19 @@ impl Table {
         });
     }
 
+    /// Takes the rows that were present and still are off the list of [`Table::touched`]. It must have no payloads.
+    pub fn untouch_unchanged(&mut self) {
+        let (words, stride) = (&mut *self.records.words, self.records.stride as usize);
+        self.touched.retain(|&id| {
+            let state = &mut words[id as usize * stride];
+            let is_unchanged = *state & (OLD | NEW) == OLD | NEW;
+            *state &= if is_unchanged { !TOUCHED } else { !0 };
+            !is_unchanged
+        });
+        self.touched.shrink_to_fit();
+        self.measure();
+    }
+
     /// Forgets every row, and frees their memory.
     pub fn clear(&mut self) {
         self.take_rows();

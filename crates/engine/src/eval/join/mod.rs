@@ -134,6 +134,8 @@ pub struct Scratch {
     pub(crate) frontier: Vec<Vec<RowId>>,
     /// In a program, by table, the encoded changes of the outputs.
     pub(crate) outputs: Vec<Output>,
+    /// In a program's first step, by table, whether an earlier version has filled it. Otherwise it is empty.
+    pub(crate) adopted: Vec<bool>,
     /// The joins that have yet to run, for the outputs that are not stored.
     pub(crate) deferred: Vec<DeferredJoin>,
     /// In a join that may only read the tenant, the reads that its caller is to record.
@@ -154,6 +156,13 @@ pub struct Scratch {
     text: Vec<u8>,
     /// For each [`Twin`](super::code::Twin), by how much the other has been charged more in this run.
     pub(crate) prepaid: [i64; 2],
+}
+
+impl Scratch {
+    #[inline]
+    pub(crate) fn is_adopted(&self, table: TableId) -> bool {
+        self.adopted.get(table as usize) == Some(&true)
+    }
 }
 
 /// A join from the touched rows of a table, whose derivations no rule reads.
