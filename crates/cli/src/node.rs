@@ -218,10 +218,12 @@ impl RunNode {
                 discard_other_rules(&*process.disk(), rules)?;
                 let imaging = images::prepare(rules, &secrets, data.node_dir(&self.name));
                 process.pin_among(programs_beside(layout, me));
-                let node = ProgramNode::new(&mut process, catalog, me)?.with_at_most(memory_for_rows());
-                Box::new(node.with_images(&mut process, imaging))
+                let node = ProgramNode::new(&mut process, catalog.clone(), me)?.with_at_most(memory_for_rows());
+                Box::new(node.with_images(&mut process, &catalog, imaging))
             }
-            NodeKind::Query { .. } => Box::new(QueryEvaluator::new(&mut process, catalog, me)?),
+            NodeKind::Query { .. } => {
+                Box::new(QueryEvaluator::new(&mut process, catalog, me)?.fetching_from_a_twin(&mut process))
+            }
             NodeKind::Examiner => Box::new(Examiner::new(&mut process, catalog, me)),
             NodeKind::Relay { .. } => Box::new(Relay::new(&catalog, me)),
             NodeKind::Gateway => {

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 
 use cutwater_protocol::{Cut, Epoch, Lineage, Marks, QueryId, StreamGaps};
 use cutwater_rows::Changes;
-use cutwater_runtime::{Disk, is_damage, record, record::Scan};
+use cutwater_runtime::{Disk, is_damage, record, record::Scan, transfer::Prefix};
 use cutwater_topology::{FORMAT, RevisionId, Shard, ViewId};
 use serde::{Deserialize, Serialize};
 
@@ -103,6 +103,16 @@ impl Manifest {
         let mut bytes = Vec::new();
         record::put_value(&mut bytes, self);
         disk.replace(&name(), &bytes)
+    }
+
+    /// The manifest on a disk and then all runs, or nothing if there is no manifest.
+    pub fn files(disk: &dyn Disk) -> io::Result<Vec<Prefix>> {
+        if !disk.list()?.contains(&name()) {
+            return Ok(Vec::new());
+        }
+        let manifest = Prefix::whole(disk, name());
+        let runs = disk.list()?.into_iter().filter(|name| name.ends_with(run::SUFFIX));
+        [manifest].into_iter().chain(runs.map(|name| Prefix::whole(disk, name))).collect()
     }
 
     /// Has the next process replay from the floor.

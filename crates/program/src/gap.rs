@@ -459,7 +459,7 @@ impl ProgramNode {
     /// Frees the evaluator, and all that is on its way into it or out of it.
     pub(crate) fn drop_evaluator(&mut self, io: &mut dyn Io) {
         self.absences.fetch.take().into_iter().for_each(|fetch| fetch.inlet.close(io));
-        self.images.iter_mut().for_each(|images| images.forget());
+        self.images.iter_mut().for_each(|images| images.forget(io));
         self.runner = self.setup.runner();
         self.result.clear();
     }

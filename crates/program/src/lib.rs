@@ -136,6 +136,7 @@ struct Setup {
     is_ulimited: bool,
     /// How much of the disk its images leave free.
     disk_reserve: u64,
+    policy: Policy,
     steps: Steps,
 }
 
@@ -181,7 +182,8 @@ impl ProgramNode {
         let turn = network.goes_on_without_a_tenant(program).then(|| Arc::new(turn));
         let highest_memory = catalog.highest_memory(program);
         let program = network.programs[&program].clone();
-        let stream = Stream::recover(io.disk(), "stream")?.with_policy(Policy::new(layout, publisher, copy, me));
+        let policy = Policy::new(layout, publisher, copy, me);
+        let stream = Stream::recover(io.disk(), "stream")?.with_policy(policy);
         let published = stream.extent().map(|extent| (extent.epoch, extent.upper));
         let absent = stream.gaps().map(|gaps| gaps.tenants_at(Cut(u64::MAX))).unwrap_or_default();
         io.set_background(span.is_staged);
@@ -207,6 +209,7 @@ impl ProgramNode {
             ulimit: u64::MAX,
             new_cut_memory: u64::MAX,
             is_ulimited: false,
+            policy,
             disk_reserve: network.limits.evaluator_free_bytes.max(network.limits.log_low_watermark).saturating_mul(2),
             steps,
         };
@@ -328,6 +331,9 @@ impl ProgramNode {
             return self.enter_gap(io, gap);
         }
         if let Some((cut, exhausted)) = self.runner.exhausted().map(|(cut, it)| (cut, it.clone())) {
+            if let Some(pending) = self.load_without_adopting(io) {
+                return Ok(pending);
+            }
             return self.load_for_return(io, cut, &exhausted)?.map_or_else(|| self.fail(io, cut, exhausted), Ok);
         }
         let has_made_room = is_full && self.runner.has_room() || self.admissible() != admissible;
@@ -576,6 +582,7 @@ impl ProgramNode {
                     self.own_gaps.check(self.outlet.stream_mut(self.publisher))?;
                 }
             }
+            (Service::Transfer, _) => self.on_transfer(io, link, event)?,
             (Service::Profile, false) if matches!(event, Event::Received(_)) => io.send(link, &self.runner.profile()),
             _ => io.close(link),
         }

@@ -162,9 +162,8 @@ impl Runner {
         self.evaluator.take().expect("it is here")
     }
 
-    /// It has its first cut behind it.
     pub(crate) fn give_back(&mut self, evaluator: Box<DeltaRules>) {
-        (self.undefined, self.is_loading) = (evaluator.undefined(), false);
+        (self.undefined, self.is_loading) = (evaluator.undefined(), !evaluator.has_loaded());
         self.evaluator = Some(evaluator);
     }
 
@@ -177,9 +176,12 @@ impl Runner {
         self.evaluator.is_none() && self.worker.is_none() && self.exhausted.is_none()
     }
 
-    /// Cuts without rows need no evaluator.
+    /// Cuts without rows need no evaluator, but for the first.
     fn pass_empty_cuts(&mut self) {
-        if self.is_lent() && self.input.iter().all(|it| matches!(it, Arrival::Cut(it) if it.changes.is_empty())) {
+        if self.is_lent()
+            && !self.is_loading
+            && self.input.iter().all(|it| matches!(it, Arrival::Cut(it) if it.changes.is_empty()))
+        {
             self.output.extend(self.input.drain(..).map(|_| Output::End(StepCost::default())));
             (self.queued, self.input_bytes) = (0, 0);
         }

@@ -26,7 +26,7 @@
 //! [`LagLimit`] and [`cutwater_history`].
 //!
 //! No answer is saved. A process loads the views at the cut of its last [`checkpoint`], and keeps the diffs up to there. Without
-//! one it replays from the floor.
+//! one it fetches that of its [`twin`], or else replays from the floor.
 
 mod archiver;
 mod backlog;
@@ -42,6 +42,7 @@ mod spool;
 mod subscribe;
 mod tenant;
 mod tenant_id;
+mod twin;
 
 use std::{sync::Arc, time::Duration};
 
@@ -65,6 +66,7 @@ use self::{
     reload::Reload,
     schedule::{LagLimit, Starvation, Tenants},
     subscribe::Watches,
+    twin::Twins,
 };
 use crate::backlog::Upstream;
 
@@ -85,6 +87,7 @@ pub struct QueryEvaluator {
     checkpoint: Checkpoint,
     reporter: Reporter,
     reload: Reload,
+    twins: Twins,
     /// What it last reported of revisions. A rollout waits for that, so a change is reported at once.
     reported: (RevisionId, Option<RevisionId>),
     is_standby: bool,
@@ -153,6 +156,7 @@ impl QueryEvaluator {
             archiver: Archiver::default(),
             reporter: Reporter::new(&catalog),
             reload: Reload::new(io.now(), catalog.clone(), me),
+            twins: Twins::new(resume.is_some()),
             inputs: InputStreams::new(catalog, me, shard, resume),
             next_heartbeat: Instant::START,
             next_upkeep: Instant::START,
@@ -319,6 +323,7 @@ impl QueryEvaluator {
             Service::Relay if link.dialed => self.inputs.handle_relay(io, link, event)?,
             Service::Log if link.dialed => self.registry_client.handle(io, link, event)?,
             Service::Report if link.dialed => self.reporter.handle(link, &event),
+            Service::Transfer => self.twins.handle(io, link, event)?,
             Service::Watch => self.watches.handle(link, event, &mut self.tenants)?,
             _ => io.close(link),
         }
@@ -338,6 +343,7 @@ impl QueryEvaluator {
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
+        let fetching = self.poll_twins(io)?;
         let yields = self.is_standby && self.watches.len() == 0 && !self.starvation.is_starved;
         self.deferral.set_unread_standby(io, yields);
         if self.is_standby {
@@ -351,7 +357,7 @@ impl QueryEvaluator {
         let collection = rest.map_or_else(|| self.work(io), Ok)?;
         let collection = collection.min(self.deferral.claim(io, has_started && self.tenants.is_busy()));
         self.dispatch_events(io)?;
-        let mut deadline = self.inputs.poll(io).min(collection);
+        let mut deadline = if self.twins.is_fetching() { fetching } else { self.inputs.poll(io) }.min(collection);
         if let Some(origin) = self.inputs.origin() {
             deadline = deadline.min(self.registry_client.poll(io, origin.epoch, &mut self.tenants));
             self.archiver.poll(io.now(), &mut self.tenants, &mut self.registry_client);

@@ -17,7 +17,7 @@ const LEAST_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Reload {
     pub(crate) catalog: Arc<Catalog>,
-    me: NodeId,
+    pub(crate) me: NodeId,
     not_before: Instant,
     /// While it waits for its jobs: what it lacks, and until when it waits.
     pending: Option<(String, Instant)>,
@@ -54,12 +54,17 @@ impl QueryEvaluator {
         if io.has_jobs() {
             return if io.now() < deadline { Ok(deadline) } else { Err(Fatal::FellBehind(reason)) };
         }
+        self.start_again(io).map(|()| Instant::START)
+    }
+
+    /// Replaces it by a new one, which starts from what its folder has. No job may be running.
+    pub(crate) fn start_again(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
         let catalog = self.reload.catalog.clone();
         // The old tenants remove their spools as they go, which must be before the folder is read.
         let cores = io.cores();
         self.tenants = Tenants::new(io, &catalog, cores);
         *self = QueryEvaluator::new(io, catalog, self.reload.me)?.saving_in(self.registry_client.pieces);
         io.release_memory();
-        Ok(Instant::START)
+        Ok(())
     }
 }

@@ -58,6 +58,8 @@ pub enum Service {
     Files,
     /// A node tells a relay how far its readers have come, and hears how far its inputs have.
     Relay,
+    /// A node that starts empty fetches the files of another copy, or an image of the version that it is to replace.
+    Transfer,
 }
 
 /// One connection between two nodes, as one of them sees it.

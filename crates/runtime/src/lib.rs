@@ -24,6 +24,7 @@ pub mod simulated;
 mod size;
 pub mod slowness;
 mod time;
+pub mod transfer;
 
 pub use address::{Address, AddressBook, Incarnation};
 pub use build::{Build, Formats};

@@ -181,16 +181,17 @@ impl Cluster {
                 let is_small = program_mode.get().unwrap_or(draw.is_multiple_of(3));
                 let may_run_away = catalog.program(program).is_some_and(|it| it.memory == failures::MEMORY);
                 let imaging = has_images.then(|| images::imaging(catalog.rules_digest(program), draw, audit.get()));
-                let node = ProgramNode::new(io, catalog, me)?.with_at_most(ulimit.get());
+                let node = ProgramNode::new(io, catalog.clone(), me)?.with_at_most(ulimit.get());
                 let node = node.with_new_cuts_within(new_cut_memory.get());
                 let node = if may_run_away { node.with_work_of(work) } else { node };
                 let node = if is_short_of_memory.get() { shorten(node, short_memory(draw)) } else { node };
                 let node = if is_small { node.with_steps_of(SMALL_STEP_BYTES) } else { node };
-                Ok(imaging.into_iter().fold(node, |node, imaging| node.with_images(io, imaging)))
+                Ok(imaging.into_iter().fold(node, |node, imaging| node.with_images(io, &catalog, imaging)))
             }),
             NodeKind::Query { .. } => world.add_at(machine, name, move |io| {
                 let (catalog, pieces) = (catalog(io), 1 + io.random() as usize % MAX_PIECES);
-                Ok(QueryEvaluator::new(io, catalog, me)?.saving_in(pieces))
+                let evaluator = QueryEvaluator::new(io, catalog, me)?.saving_in(pieces);
+                Ok(if has_images { evaluator.fetching_from_a_twin(io) } else { evaluator })
             }),
             NodeKind::Examiner => world.add_at(machine, name, move |io| {
                 let catalog = catalog(io);

@@ -63,7 +63,7 @@ pub(crate) struct RandomNetwork {
     pub(crate) added: usize,
     /// Whether log servers restart during the long absence of a mate.
     pub(crate) has_absences: bool,
-    /// Whether programs write images, however small they are.
+    /// Whether programs write images, however small they are, and empty nodes fetch from others.
     pub(crate) has_images: bool,
     /// How many relays each copy has, though the network is too small to be given any.
     pub(crate) relays: usize,

@@ -78,12 +78,12 @@ fn replays_agree_though_waits_changes_and_failures_are_packed_together(part: u64
 }
 
 /// The tests above are worth little unless these things happen in their seeds.
-#[test_case(|half| run(2 * half), 60, &["restores", "waits for the operator", "cuts skipped by relays", "images restored", "images refused", "audits"]; "plain")]
+#[test_case(|half| run(2 * half), 60, &["restores", "waits for the operator", "cuts skipped by relays", "images restored", "images refused", "audits", "folders fetched"]; "plain")]
 #[test_case(run_with_feeds, 30, &["continued writes"]; "feeds")]
 #[test_case(run_with_causes, 30, &["cuts with a cause", "continued writes"]; "causes")]
 #[test_case(run_with_failures, 60, &["diffs across gaps"]; "failures")]
 #[test_case(run_with_tenant_gaps, 40, &["diffs across gaps", "tenants named as waiting", "diffs with tenants behind", "snapshots with tenants behind"]; "tenants")]
-#[test_case(run_with_revisions, 60, &["revisions", "revisions discarded", "rollbacks"]; "revisions")]
+#[test_case(run_with_revisions, 60, &["revisions", "revisions discarded", "rollbacks", "adoptions"]; "revisions")]
 #[test_case(run_with_columns, 30, &["added columns", "continued writes"]; "columns")]
 #[test_case(run_with_hosts, 30, &["moves of log servers", "moves of workers", "runs with other shards", "revisions"]; "hosts")]
 #[test_case(run_packed, 40, &["replayed diffs that are merged", "replayed diffs that add queries", "replayed diffs with tenants behind"]; "packed")]

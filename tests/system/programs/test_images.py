@@ -1,10 +1,13 @@
-"""A large program starts from an image of its tables, and from scratch if that is damaged."""
+"""A large program starts from an image of its tables: its own, its twin's, or that of the version before it."""
 
+import shutil
+import signal
 from pathlib import Path
 
 import pytest
 from harness import Cluster, wait_for
-from harness.steps import read
+from harness.steps import apply, read
+from harness.streams import events
 
 pytestmark = pytest.mark.timeout(300)
 
@@ -58,3 +61,35 @@ def test_after_a_kill_of_all_a_copy_goes_on_from_its_image_unless_that_is_damage
     assert answer(cluster, cluster.write("s", delete={"seed": [[1]]}, insert={"seed": [[4]]})) == best(3, 4)
     assert wait_for(lambda: "goes on from an image" in cluster.log() and "it is damaged" in cluster.log(), 60)
     assert wait_for(lambda: not any(image.exists() for image in damaged), 60)
+
+
+def test_copies_that_have_lost_their_folders_fetch_those_of_their_twins_and_serve_an_old_cursor(cluster):
+    cursor = read(cluster, 1)[1]["cursor"]
+    position = cluster.write("s", delete={"seed": [[2]]})
+    assert wait_for(lambda: list(Path(cluster.node("query-0-1")["dir"]).glob("manifest-*[0-9]")), 60)
+    for name in ("p-0", "query-0-0"):
+        cluster.signal(name, signal.SIGSTOP)
+        shutil.rmtree(cluster.node(name)["dir"])
+        cluster.signal(name)
+    said = ("fetched the files of another copy", "fetched the history of another copy", "goes on from an image")
+    assert wait_for(lambda: all(text in cluster.log() for text in said), 60)
+
+    for name in ("p-1", "query-0-1"):
+        cluster.signal(name, signal.SIGSTOP)
+    assert answer(cluster, cluster.write("s", insert={"seed": [[4]]})) == best(1, 3, 4)
+    watch = events(cluster.open("tenant:t", "GET", f"/v1/watch?queries=q&after={cursor}"))
+    diff = next(document for kind, _, document in watch if kind == "diff")
+    assert (diff["positions"], diff["changes"]["q"]["delete"]) == ({"s": position}, best(2))
+
+
+def test_a_revision_adopts_the_tables_that_it_leaves_alone_and_then_has_images_of_its_own(cluster):
+    cluster.write("s", delete={"seed": [[2]]})
+    apply(cluster, {"p.dl": FILES["p.dl"] + '\nbest("more") :- item(3, "item-300007").'})
+    assert answer(cluster, cluster.write("s", insert={"seed": [[4]]})) == [*best(1, 3, 4), ["more"]]
+    assert "adopts tables" in cluster.log()
+
+    assert wait_for(lambda: images(cluster, "p-0-v1") and images(cluster, "p-1-v1"), 120)
+    cluster.crash()
+    cluster.start()
+    assert answer(cluster, cluster.write("s", delete={"seed": [[3]]})) == best(1, 4)
+    assert "differs from" not in cluster.log()

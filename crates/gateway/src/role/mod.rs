@@ -526,9 +526,12 @@ impl Role for Gateway {
             Service::Report => self.reporter.handle(link, &event),
             Service::Ping => self.shedder.pinger.handle(io.now(), link, event)?,
             Service::Waiting => self.stoppage.handle(link, event)?,
-            Service::Replication | Service::Catalog | Service::Doubts | Service::Files | Service::Relay => {
-                io.close(link)
-            }
+            Service::Replication
+            | Service::Catalog
+            | Service::Doubts
+            | Service::Files
+            | Service::Relay
+            | Service::Transfer => io.close(link),
         }
         Ok(())
     }

@@ -13,7 +13,7 @@ use cutwater_runtime::{Fatal, Instant, Io, Job, is_damage};
 use cutwater_store::parallel::{Parallelism, parallel_map};
 use cutwater_stream::{Payload, Piece, Stream};
 
-use super::Images;
+use super::{Images, handover::Handover};
 use crate::ProgramNode;
 
 /// Gives whether a load has come to the stream's rows.
@@ -49,7 +49,7 @@ impl ProgramNode {
         let marks = self.outlet.stream(self.publisher).gaps().map(|gaps| gaps.at(cut));
         let is_comparable = self.is_last_kept(cut) && marks == Some(Marks::Of(self.absences.latest.clone()));
         let Some(images) = &mut self.images else { return };
-        images.loaded_at = io.wall_clock();
+        images.loaded_at = if let Some(Handover::Adopted(at)) = images.handover.take() { at } else { io.wall_clock() };
         if is_comparable && self.runner.profile().bytes() >= images.imaging.least_bytes {
             let (one_thread, rows) = (self.setup.steps.parallelism.with_at_most(1), rows.to_vec());
             let kept = digest_of_stream(self.outlet.stream(self.publisher), one_thread);

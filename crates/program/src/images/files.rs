@@ -1,9 +1,9 @@
 //! The files of an image.
 //!
 //! ```text
-//!   image.CUT-NONCE          when its tables were last derived from scratch, and the evaluator at that cut
-//!   image.CUT-NONCE.draft    the same, until it is whole
-//!   image.CUT-NONCE.tail     the input since
+//!   image.CUT-HISTORY-NONCE          when its tables were last derived from scratch, and the evaluator at that cut
+//!   image.CUT-HISTORY-NONCE.draft    the same, until it is whole
+//!   image.CUT-HISTORY-NONCE.tail     the input since
 //! ```
 //!
 //! Nothing in an image says what it is of. Its reader must come to the same label as its writer, or no checksum fits.
@@ -20,13 +20,14 @@ use std::{
 
 use cutwater_engine::DeltaRules;
 use cutwater_protocol::Cut;
-use cutwater_rows::Digest;
-use cutwater_runtime::{Disk, File, kib};
+use cutwater_runtime::{Disk, File, kib, transfer::Prefix};
 use cutwater_store::{
     image::{Image, Label, Reader, Writer},
     parallel::Parallelism,
     table::hash::seed,
 };
+use cutwater_stream::Stream;
+use cutwater_topology::Program;
 use foldhash::quality::FixedState;
 
 use crate::ProgramNode;
@@ -39,6 +40,8 @@ const BLOCK_BYTES: usize = kib(256);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct ImageId {
     pub(super) cut: Cut,
+    /// A digest of the cut's epoch and branch.
+    pub(super) history: u64,
     pub(super) nonce: u64,
 }
 
@@ -49,19 +52,28 @@ impl ImageId {
     /// The whole images in a folder, the oldest first. It removes what is left of any other.
     pub(super) fn list(disk: &dyn Disk) -> Vec<ImageId> {
         let names = Vec::from_iter(disk.list().into_iter().flatten().filter(|name| name.starts_with(PREFIX)));
-        let parse = |name: &String| {
-            let (cut, nonce) = name[PREFIX.len()..].split_once('-')?;
-            let id = ImageId { cut: Cut(cut.parse().ok()?), nonce: u64::from_str_radix(nonce, 16).ok()? };
-            (id.name("") == *name).then_some(id)
-        };
-        let ids = Vec::from_iter(names.iter().filter_map(parse));
+        let ids = Vec::from_iter(names.iter().filter_map(|name| ImageId::parse(name)));
         let is_used = |name: &String| ids.iter().any(|id| [id.name(""), id.name(".tail")].contains(name));
         names.iter().filter(|name| !is_used(name)).for_each(|name| _ = disk.remove(name));
         ids
     }
 
+    pub(super) fn parse(name: &str) -> Option<ImageId> {
+        let mut numbers = name.strip_prefix(PREFIX)?.split('-').map(|digits| u64::from_str_radix(digits, 16).ok());
+        let id = ImageId { cut: Cut(numbers.next()??), history: numbers.next()??, nonce: numbers.next()?? };
+        (id.name("") == name).then_some(id)
+    }
+
     fn name(self, suffix: &str) -> String {
-        format!("{PREFIX}{:020}-{:016x}{suffix}", self.cut.0, self.nonce)
+        format!("{PREFIX}{:016x}-{:016x}-{:016x}{suffix}", self.cut.0, self.history, self.nonce)
+    }
+
+    pub(super) fn offer(self, file: Arc<dyn File>) -> Prefix {
+        Prefix { name: self.name(""), length: file.size(), file }
+    }
+
+    pub(super) fn offer_tail(self, file: Arc<dyn File>) -> Prefix {
+        Prefix { name: self.name(".tail"), ..self.offer(file) }
     }
 
     pub(super) fn create(self, disk: &dyn Disk) -> io::Result<Files> {
@@ -90,17 +102,20 @@ pub fn discard_images(disk: &dyn Disk) -> io::Result<()> {
     if names.is_empty() { Ok(()) } else { disk.sync_names() }
 }
 
+/// The [`ImageId::history`] of one of a stream's cuts.
+pub(super) fn history(stream: &Stream, cut: Cut) -> u64 {
+    let epoch = stream.extent().map(|extent| (extent.epoch.began, extent.epoch.nonce));
+    let branch = stream.lineage().and_then(|lineage| lineage.branch_at(cut)).map(|branch| branch.0);
+    FixedState::default().hash_one((epoch, branch))
+}
+
 impl ProgramNode {
-    /// What gives the label of an image at one of its stream's cuts. That may take a moment, as the build is read for it.
-    pub(super) fn labeller(&self, id: ImageId) -> impl FnOnce() -> Label + Send + use<> {
-        let (stream, imaging) =
-            (self.outlet.stream(self.publisher), self.images.as_ref().expect("it has images").imaging);
-        let epoch = stream.extent().map(|extent| (extent.epoch.began, extent.epoch.nonce));
-        let branch = stream.lineage().and_then(|lineage| lineage.branch_at(id.cut)).map(|branch| branch.0);
-        let program = (imaging.rules, self.setup.kind.partition().index, &self.setup.program.tenant_columns);
-        let state = FixedState::default();
-        let digest = state.hash_one((id, epoch, branch, program, seed(None)));
-        move || Label { digest: state.hash_one((digest, (imaging.build)())), block_bytes: BLOCK_BYTES }
+    /// What gives the label of an image of this worker of some version. That may take a moment, as the build is read for it.
+    pub(super) fn labeller(&self, id: ImageId, rules: u64, program: &Program) -> impl FnOnce() -> Label + Send + use<> {
+        let (state, build) = (FixedState::default(), self.images.as_ref().expect("it has images").imaging.build);
+        let digest =
+            state.hash_one((id, rules, &program.tenant_columns, self.setup.kind.partition().index, seed(None)));
+        move || Label { digest: state.hash_one((digest, build())), block_bytes: BLOCK_BYTES }
     }
 }
 
@@ -122,16 +137,14 @@ pub(super) fn write(
     writer.finish()
 }
 
-/// Fills a new evaluator. Returns when its tables were last derived from scratch, and the digest of its outputs.
-pub(super) fn read(
-    evaluator: &mut DeltaRules,
+/// Has the evaluator's part of an image taken. Returns when its tables were last derived from scratch too.
+pub(super) fn read<T>(
     label: Label,
     file: &dyn File,
     parallelism: Parallelism,
-) -> io::Result<(SystemTime, Digest)> {
+    take: impl FnOnce(&mut Reader) -> io::Result<T>,
+) -> io::Result<(SystemTime, T)> {
     let read_at = &|offset, into: &mut [u8]| file.read_into(offset, into);
     let mut reader = Reader::new(label, (read_at, file.size()), parallelism)?;
-    let loaded_at = UNIX_EPOCH + Duration::from_secs(u64::load(&mut reader)?);
-    let digests = evaluator.restore(&mut reader, |output, rows| Digest::of(output.0, &rows))?;
-    Ok((loaded_at, digests.into_iter().sum()))
+    Ok((UNIX_EPOCH + Duration::from_secs(u64::load(&mut reader)?), take(&mut reader)?))
 }

@@ -5,11 +5,13 @@
 //!
 //! An image is a cache, and any doubt means a load. So it is discarded at a gap, even of one tenant, when the copy loads again or stops
 //! for an error, and before the disk runs short. Nothing waits for it to be synced. An [`audit`] bounds how long tables go without a load.
+//! A copy that has no files of its own may get some by a [`handover`].
 //!
 //! The evaluator stands still while it is written. So a copy that is read gives up as soon as rows come. A standby does not.
 
 mod audit;
 mod files;
+mod handover;
 mod restore;
 mod tail;
 
@@ -26,11 +28,12 @@ use cutwater_engine::{DeltaRules, Evaluator};
 use cutwater_plan::RelationId;
 use cutwater_protocol::{Lineage, Marks};
 use cutwater_rows::Changes;
-use cutwater_runtime::{Disk, Fatal, File, Instant, Io, Job, mib};
+use cutwater_runtime::{Disk, Fatal, File, Instant, Io, Job, mib, transfer, transfer::Donations};
 use cutwater_stream::Arrival;
+use cutwater_topology::Catalog;
 
 pub use self::files::discard_images;
-use self::{audit::Check, files::ImageId, restore::Restore, tail::Tail};
+use self::{audit::Check, files::ImageId, handover::Handover, restore::Restore, tail::Tail};
 use crate::ProgramNode;
 
 /// About the nanoseconds that a unit of work takes, and a byte of a tail to be counted.
@@ -40,6 +43,8 @@ const TAIL_BYTE_NANOS: u64 = 30;
 const RENEWAL_NANOS: u64 = 3;
 /// Beside its tables, an image counts for so many times the size of the smallest.
 const OVERHEAD_SHARE: u64 = 8;
+/// A tail that would take this long does not wait for the usual time of a renewal.
+const LONG_REPLAY: Duration = Duration::from_secs(2);
 /// A copy's images come to no more than so many bytes a second.
 const BYTES_PER_SECOND: u64 = 16 << 20;
 /// The disk is asked to write so much of a new image in each such interval. All at once would hold up the syncs of the logs.
@@ -59,7 +64,7 @@ pub struct Imaging {
     pub least_bytes: u64,
     /// How soon a copy without an image writes one, and how often it looks at the room on its disk.
     pub delay: Duration,
-    /// The least time from one image to its renewal. By then the kernel has written the files of its stream.
+    /// The usual time from one image to its renewal, at least. By then the kernel has written the files of its stream.
     pub renewal: Duration,
     /// A standby derives its tables from scratch after this long, or up to twice that.
     pub audit: Duration,
@@ -84,6 +89,10 @@ pub struct ImageCounts {
     pub refused: u64,
     /// How often it has loaded for an audit.
     pub audits: u64,
+    /// Whether it has fetched the folder of another copy.
+    pub fetched: u64,
+    /// Whether it has adopted tables of an earlier version.
+    pub adopted: u64,
 }
 
 /// A copy's images, and its work on them.
@@ -96,6 +105,8 @@ pub(crate) struct Images {
     kept: Vec<Kept>,
     writing: Option<Writing>,
     restore: Option<Restore>,
+    handover: Option<Handover>,
+    donations: Donations,
     check: Option<Check>,
     /// When the tables were last derived from scratch, in this process or an earlier one.
     loaded_at: SystemTime,
@@ -141,19 +152,22 @@ impl Images {
     }
 
     /// The same, as the evaluator is dropped.
-    pub(crate) fn forget(&mut self) {
+    pub(crate) fn forget(&mut self, io: &mut dyn Io) {
+        if let Some(Handover::Twin(mut fetch) | Handover::Predecessor(mut fetch, ..)) = self.handover.take() {
+            fetch.leave_donor(io);
+        }
         self.discard();
         self.writing.take().into_iter().for_each(|it| it.image.id.remove(&*self.disk));
         self.restore.take().into_iter().flat_map(|it| it.ids).for_each(|id| id.remove(&*self.disk));
     }
 
     pub(crate) fn is_restoring(&self) -> bool {
-        self.restore.is_some()
+        self.restore.is_some() || self.is_reading()
     }
 
     /// Whether the copy's inlet is not yet the one that it will go on with.
     pub(crate) fn is_reading(&self) -> bool {
-        self.restore.as_ref().is_some_and(Restore::is_reading)
+        self.restore.as_ref().is_some_and(Restore::is_reading) || matches!(self.handover, Some(Handover::Twin(_)))
     }
 
     /// The numbers for the node's report.
@@ -206,15 +220,14 @@ impl Images {
     /// When to write an image of this evaluator, if one is needed.
     fn due(&mut self, io: &mut dyn Io, evaluator: &DeltaRules) -> Option<Instant> {
         let (Imaging { least_bytes, delay, renewal, .. }, bytes) = (self.imaging, evaluator.bytes());
-        let is_stale = |image: &Kept| {
-            let replay = WORK_NANOS * (evaluator.work() - image.work) + TAIL_BYTE_NANOS * image.tail.weight();
-            replay >= RENEWAL_NANOS * (bytes + OVERHEAD_SHARE * least_bytes)
-        };
-        if bytes < least_bytes || !self.kept.last().is_none_or(is_stale) {
+        let replay = |it: &Kept| WORK_NANOS * (evaluator.work() - it.work) + TAIL_BYTE_NANOS * it.tail.weight();
+        let replay = self.kept.last().map_or(Duration::MAX, |image| Duration::from_nanos(replay(image)));
+        if bytes < least_bytes || replay < Duration::from_nanos(RENEWAL_NANOS * (bytes + OVERHEAD_SHARE * least_bytes))
+        {
             return None;
         }
         let (last, size) = self.attempted;
-        let pause = if self.kept.is_empty() { Duration::ZERO } else { renewal };
+        let pause = if replay >= LONG_REPLAY { Duration::ZERO } else { renewal };
         let pause = pause.max(Duration::from_secs(size / BYTES_PER_SECOND));
         // The copies of a host have all started together.
         let spread = delay * (1 << self.failures.min(MOST_DOUBLINGS));
@@ -249,7 +262,8 @@ impl Images {
 
 impl ProgramNode {
     /// The same node, which writes images, and starts from one if it can. This must come after its other settings.
-    pub fn with_images(mut self, io: &mut dyn Io, imaging: Imaging) -> Self {
+    pub fn with_images(mut self, io: &mut dyn Io, catalog: &Catalog, imaging: Imaging) -> Self {
+        transfer::clear(&*io.disk());
         self.images = Some(Box::new(Images {
             imaging,
             disk: io.disk(),
@@ -257,6 +271,8 @@ impl ProgramNode {
             kept: Vec::new(),
             writing: None,
             restore: None,
+            handover: None,
+            donations: Donations::default(),
             check: None,
             loaded_at: io.wall_clock(),
             attempted: (io.now(), 0),
@@ -268,6 +284,7 @@ impl ProgramNode {
         }));
         let ids = ImageId::list(&*io.disk());
         self.begin_restore(io, ids);
+        self.begin_handover(io, catalog);
         self
     }
 
@@ -302,6 +319,16 @@ impl ProgramNode {
 
     /// Does what is due about images, after the copy has evaluated what it can.
     pub(crate) fn tend_images(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
+        self.images.iter_mut().for_each(|images| images.donations.poll(io));
+        Ok(self.advance_handover(io)?.min(self.keep_images(io)?))
+    }
+
+    /// The digest of its rules.
+    fn rules(&self) -> u64 {
+        self.images.as_ref().expect("it has images").imaging.rules
+    }
+
+    fn keep_images(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         if !self.images.as_ref().is_some_and(|images| images.has_work(self.runner.idle_evaluator())) {
             return Ok(Instant::NEVER);
         }
@@ -357,8 +384,9 @@ impl ProgramNode {
     fn begin_writing(&mut self, io: &mut dyn Io) -> Result<io::Result<()>, Fatal> {
         // A later process must find the image's cut in the stream.
         self.outlet.stream_mut(self.publisher).flush()?;
-        let id = ImageId { cut: self.cut.expect("it is between cuts"), nonce: io.random() };
-        let labeller = self.labeller(id);
+        let cut = self.cut.expect("it is between cuts");
+        let id = ImageId { cut, history: files::history(self.outlet.stream(self.publisher), cut), nonce: io.random() };
+        let labeller = self.labeller(id, self.rules(), &self.setup.program);
         let images = self.images.as_mut().expect("it writes images");
         let bytes = self.runner.idle_evaluator().expect("it is between cuts").bytes();
         let (file, tail) = match id.create(&*images.disk) {

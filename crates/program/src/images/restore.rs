@@ -81,16 +81,27 @@ impl ProgramNode {
         let is_whole = |(_, cut): &(Epoch, Cut)| stream.gaps().is_some_and(|gaps| gaps.at(*cut) == Marks::default());
         let target = stream.extent().map(|extent| (extent.epoch, extent.upper)).filter(is_whole);
         let target = target.filter(|&target| Some(target) >= self.span.since && self.end_of_span().is_none());
-        ids.extract_if(.., |id| target.is_none_or(|(_, last)| id.cut > last)).for_each(|id| id.remove(&*disk));
+        let is_in_stream = |id: &ImageId| {
+            target.is_some_and(|(_, last)| id.cut <= last) && id.history == files::history(stream, id.cut)
+        };
+        ids.extract_if(.., |id| !is_in_stream(id)).for_each(|id| id.remove(&*disk));
         let (Some(&id), Some(target), Some(lineage)) = (ids.last(), target, stream.lineage().cloned()) else { return };
 
-        let (digesting, labeller) = (digest_of_stream(stream, self.setup.steps.parallelism), self.labeller(id));
+        let (digesting, labeller) = (
+            digest_of_stream(stream, self.setup.steps.parallelism),
+            self.labeller(id, self.rules(), &self.setup.program),
+        );
         let (mut evaluator, parallelism) = (self.runner.lend(), self.setup.steps.parallelism);
         let limits = self.setup.limits(Standing::Finished);
         evaluator.limit(limits.memory, limits.ceiling, limits.work.saturating_mul(Patience::LOAD));
         let reading = Job::start(io, move || {
             let (file, tail) = id.open(&*disk)?;
-            let (loaded_at, digest) = files::read(&mut evaluator, labeller(), &*file, parallelism)?;
+            if file.size() > limits.memory {
+                return doubt("it exceeds the program's limits");
+            }
+            let (loaded_at, digest) = files::read(labeller(), &*file, parallelism, |reader| {
+                Ok(evaluator.restore(reader, |output, rows| Digest::of(output.0, &rows))?.into_iter().sum())
+            })?;
             let (mut tail, work) = (Tail::new(tail, id, evaluator.bytes()), evaluator.work());
             let through = tail.recover((target.1, &lineage), |input, rows| push(&mut evaluator, input, rows))?;
             let image = Kept { id, written_back: file.size(), file, tail, work };
@@ -103,7 +114,10 @@ impl ProgramNode {
 
     /// Goes on with its restore. If that fails, it tries an earlier image, or else loads.
     pub(crate) fn restore(&mut self, io: &mut dyn Io) -> Result<Pending, Fatal> {
-        let mut restore = self.images.as_mut().and_then(|images| images.restore.take()).expect("a restore");
+        // It may first be fetching one.
+        let Some(mut restore) = self.images.as_mut().and_then(|images| images.restore.take()) else {
+            return Ok(Pending { is_behind: true, deadline: Instant::NEVER });
+        };
         let was_reading = restore.is_reading();
         let outcome = self.advance_restore(io, &mut restore);
         let images = self.images.as_mut().expect("it has images");

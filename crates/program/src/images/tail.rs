@@ -121,6 +121,10 @@ impl Tail {
         if std::mem::replace(&mut self.floor, floor) < floor { self.flush() } else { Ok(()) }
     }
 
+    pub(super) fn file(&self) -> Arc<dyn File> {
+        self.file.clone()
+    }
+
     /// Its size, with what has yet to be written.
     pub(super) fn size(&self) -> u64 {
         self.file.size() + self.buffer.len() as u64

@@ -43,13 +43,15 @@ impl Images {
         }
     }
 
-    pub(crate) fn counts(&self) -> [(&'static str, u64); 4] {
+    pub(crate) fn counts(&self) -> [(&'static str, u64); 6] {
         let sum = |count: fn(&ImageCounts) -> u64| self.counts.borrow().values().map(count).sum();
         [
             ("images written", sum(|it| it.written)),
             ("images restored", sum(|it| it.restored)),
             ("images refused", sum(|it| it.refused)),
             ("audits", sum(|it| it.audits)),
+            ("folders fetched", sum(|it| it.fetched)),
+            ("adoptions", sum(|it| it.adopted)),
         ]
     }
 }

@@ -1,4 +1,4 @@
-//! Stories of images: a restart from one, faults at each of its steps, and corrupt tables.
+//! Stories of images: a restart from one, faults at each of its steps, corrupt tables, and copies that start empty.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -161,7 +161,7 @@ fn a_loss_of_power_at_any_step_costs_no_right_answer(also: fn(&World, NodeId)) {
             }
         }
         super::check(&story.cluster.world());
-        let [_, (_, restored), (_, refused), _] = story.cluster.images.counts();
+        let [_, (_, restored), (_, refused), ..] = story.cluster.images.counts();
         assert!(restored >= 20 && refused > 0, "{restored} images were restored, and {refused} refused");
     });
 }
@@ -230,5 +230,39 @@ fn a_disk_that_is_short_of_room_costs_only_the_image() {
         assert_eq!((story.image_files(copy), story.stops()), (Vec::new(), Vec::new()));
         story.cluster.world().disk(copy).limit_free_bytes(None);
         story.until(|| !story.image_files(copy).is_empty()).await;
+    });
+}
+
+/// The first copies of the program and of the evaluator lose their disks. After one more step each time, one side of a transfer fails.
+#[test_case(|_, _, _| {}; "with no fault")]
+#[test_case(|world, receiver, _| world.cut_power(receiver); "as the receiver loses power")]
+#[test_case(|world, _, donor| world.restart(donor); "as the donor is killed")]
+#[test_case(|world, _, donor| world.disk(donor).corrupt(); "as the donor is damaged")]
+fn a_copy_that_starts_empty_goes_on_from_the_files_of_its_twin(fault: fn(&mut World, NodeId, NodeId)) {
+    Story::tell(NEVER, async |story| {
+        let (cluster, mut fetched) = (&story.cluster, 0);
+        let is_evaluator = |node: &NodeId| cluster.node(*node).kind.shards().is_some();
+        let evaluators = Vec::from_iter(cluster.nodes().into_iter().filter(is_evaluator));
+        let pairs = Vec::from_iter(story.copies.chunks(2).chain(evaluators.chunks(2)));
+        for round in 0..12 {
+            story.toggle("c", &format!("d{}", round % 5)).await;
+            cluster.sleep(3 * RETENTION).await;
+            story.toggle("a", "b").await;
+            pairs.iter().for_each(|pair| cluster.world().restart_empty(pair[0]));
+            cluster.sleep(Duration::from_micros(150 * round)).await;
+            pairs.iter().for_each(|pair| fault(&mut cluster.world(), pair[0], pair[1]));
+            pairs.iter().for_each(|pair| cluster.start(pair[0]));
+            cluster.sleep(RETENTION).await;
+            let has_fetched =
+                |pair: &&&[NodeId]| cluster.world().disk(pair[0]).list().unwrap().contains(&"fetched".into());
+            fetched += pairs.iter().filter(has_fetched).count();
+
+            pairs.iter().for_each(|pair| cluster.world().kill(pair[1]));
+            story.toggle("z", "b").await;
+            story.check_answer().await;
+            pairs.iter().for_each(|pair| cluster.start(pair[1]));
+        }
+        super::check(&cluster.world());
+        assert!(fetched > 3 * pairs.len(), "only {fetched} folders were fetched");
     });
 }
