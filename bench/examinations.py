@@ -25,10 +25,12 @@ class Asker:
         self.by_tenant = [list(own) for _, own in itertools.groupby(owned, tenant)]
         self.loaded = {path.stem: path.read_bytes().count(b"\n") for path in workload.glob("load/*.jsonl")}
 
-    def run(self, *arguments, text=""):
+    def access(self):
         urls = ",".join(node["url"] for node in samples.nodes(self.record) if "url" in node)
-        access = ["--url", urls, "--secret-file", self.record / "data/secret"]
-        ran = subprocess.run([self.binary, *arguments, *access], input=text, capture_output=True, text=True)
+        return ["--url", urls, "--secret-file", self.record / "data/secret"]
+
+    def run(self, *arguments, text=""):
+        ran = subprocess.run([self.binary, *arguments, *self.access()], input=text, capture_output=True, text=True)
         return json.loads(ran.stdout) if ran.returncode == 0 else None
 
     def answer_in_traffic(self, query):

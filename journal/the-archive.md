@@ -43,6 +43,7 @@ Records lie in folders of 1,000, three deep. So the head is found in three listi
 Large bodies are parts of 8 MiB, each an object with a random name. A multipart upload has no condition in this library, and leaves unseen parts when a process dies.
 
 **What failed.** When its folder was unmounted, the first build began a new archive on the mount point, and reported no lag. It now refuses an empty place where the cluster has noted an archive.
+A new archive reported a small lag before its first backup was there, and the drill then found nothing to restore. Until then the lag now counts from the start of the epoch.
 It also added a run's first record before it told the cluster, so a store that was slow at that moment gave a gap at once.
 
 ## A restore ends the run
@@ -57,6 +58,13 @@ The price is that a rehearsal would end the live cluster's archive. `--as-copy` 
 | **a note in the cut log, at which the floor waits** | It outlasts the archiver, a change of leader and a restart, and so does the lag that is computed from it. It rides on the next cut, and adds none. |
 
 The floor waits for `--hold` at most, since a rebuild replays from there. It also goes on once a disk has less than twice the evaluators' watermark plus the largest log server, which is well before writes would be refused.
+
+## Questions with no cluster
+An examination is a coroutine that asks for rows and for replies of the logs. So the same `ask` and `why` run on a replay: the programs upstream are evaluated first, and stand in for their streams.
+`changes` keeps those evaluators, and gives them each cut. At a revision or a new text it evaluates from scratch, and subtracts the answers.
+
+To start a real cluster from the archive was the other way. It takes a process for each program and all tenants' rows, and cannot step through cuts.
+Here a program that keeps tenants apart gets only the one tenant's rows, so another's runaway does not fail the question.
 
 ## The witness
 The archive's last cut has its epoch and its branch, and the cluster its id. A cluster whose lineage does not lead through that cut has gone back, however far it has run since. The archiver writes that into the cut log's note and exits, so `status` goes on saying it.

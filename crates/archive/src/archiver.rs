@@ -323,18 +323,14 @@ impl Archiver {
     fn begin_run(&mut self, head: Option<(Head, u64)>, archives: &Archives, tip: &Tip) -> Result<Duration> {
         let (cluster, time) = (archives.cluster, archives.time);
         let last = Point { epoch: tip.epoch, cut: tip.cut, branch: tip.lineage.branch_at(tip.cut), time };
-        let run = Run { number: 0, cluster, former: Vec::new(), after_time: time, gaps: 0 };
+        let run = Run { number: 0, cluster, former: Vec::new(), after_time: tip.epoch.began.min(time), gaps: 0 };
         let mut record =
             Record { archive: fastrand::u64(..), number: 0, writer: self.id, kind: Kind::Begins, run, last, bytes: 0 };
         if let Some((Head { number, record: before }, gaps)) = &head {
             let mut former = before.run.former.clone();
             remember(&mut former, before.run.cluster);
             former.retain(|&it| it != cluster);
-            let after_time = match gaps {
-                0 => time,
-                _ if self.archive.latest_backup(before)?.is_some() => before.last.time,
-                _ => before.run.after_time,
-            };
+            let after_time = self.archive.latest_backup(before)?.map_or(before.run.after_time, |_| before.last.time);
             let run = Run { number: number + 1, cluster, former, after_time, gaps: before.run.gaps + gaps };
             record = Record { archive: before.archive, number: number + 1, run, bytes: before.bytes, ..record };
         }

@@ -60,7 +60,7 @@ pub(crate) struct Run {
     pub(crate) cluster: ClusterId,
     /// The other clusters that have had runs, the latest last.
     pub(crate) former: Vec<ClusterId>,
-    /// The time of the last cut before it, or else of its first.
+    /// Until it has a backup, a restore lacks all writes after this time.
     pub(crate) after_time: u64,
     /// How many runs have begun other than with a restore, after the first.
     pub(crate) gaps: u64,

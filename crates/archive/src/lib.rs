@@ -19,19 +19,24 @@
 //! | `cluster` | what the archiver asks of the cluster |
 //! | `archiver` | which cluster may add what, and when a standby does |
 //! | `replay` | how the logs at a past time are made, and restored |
+//! | `past` | how questions are answered from them |
 
 mod archiver;
 mod backups;
 mod chain;
 mod cluster;
 mod object;
+mod past;
 mod replay;
 mod store;
 
 use anyhow::Result;
 
-pub use self::archiver::{Options, forget, run};
 use self::store::Store;
+pub use self::{
+    archiver::{Options, forget, run},
+    past::Diff,
+};
 
 /// An archive, which may still be empty. A clone shares its connections.
 #[derive(Clone)]

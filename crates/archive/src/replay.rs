@@ -32,6 +32,16 @@ fn progress(what: &'static str, length: u64) -> ProgressBar {
 /// The pages of a record's body.
 pub(crate) type Segment<'a> = &'a mut dyn Iterator<Item = std::io::Result<SpanPage>>;
 
+/// What a replay is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Backup,
+    /// The sources' rows at exactly its cut, even within a batch.
+    Rows,
+    /// Those, and the transactions since the backup.
+    Writers,
+}
+
 /// The logs at one cut of a run.
 pub(crate) struct Replay<'a> {
     archive: &'a Archive,
@@ -118,12 +128,12 @@ impl Archive {
     }
 
     /// Replays it to a time, as [`Replay::advance`] does. An earlier backup is taken in place of one that cannot be read, or from
-    /// which the replay `is_unfit`. The sources' rows go into a folder.
+    /// which the rows at that time are not known. The sources' rows go into a folder.
     pub(crate) fn seek(
         &self,
         (time, head): (Option<u64>, &Head),
         scratch: &Path,
-        is_unfit: impl Fn(&Replayer) -> bool,
+        purpose: Purpose,
     ) -> Result<(Replay<'_>, bool)> {
         let (name, backups) = (self.name(), self.backups()?);
         let first = backups.first().with_context(|| format!("{name} has no backup yet, so there is no good time"))?;
@@ -139,8 +149,9 @@ impl Archive {
                     continue;
                 }
             };
+            (purpose == Purpose::Writers).then(|| replay.logs.keep_transactions());
             match replay.advance(time, head) {
-                Ok(reaches) if !is_unfit(&replay.logs) => return Ok((replay, reaches)),
+                Ok(reaches) if purpose == Purpose::Backup || replay.logs.knows_rows() => return Ok((replay, reaches)),
                 Ok(reaches) if unfit.is_none() => unfit = Some((replay, reaches)),
                 Err(error) if unfit.is_none() => return Err(error),
                 _ => break,
@@ -167,7 +178,7 @@ impl Archive {
     /// with the same arguments gets the same backup, until that cluster has.
     pub fn restore(&self, time: Option<u64>, is_copy: bool, scratch: &Path, out: impl Write) -> Result<()> {
         let mut head = self.last_record()?;
-        let (mut replay, mut reaches) = self.seek((time, &head), scratch, |_| false)?;
+        let (mut replay, mut reaches) = self.seek((time, &head), scratch, Purpose::Backup)?;
         let id = loop {
             let point = replay.logs.point();
             let (after, epochs) = match &head.record.kind {

@@ -1,10 +1,14 @@
-//! `cutwater archive`: keeps every cut outside the cluster.
+//! `cutwater archive`: keeps every cut outside the cluster. What the commands that read an archive share is here too.
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result, anyhow};
 use cutwater_api::Subject;
 use cutwater_archive::Options;
+use cutwater_protocol::examine::Question;
+use cutwater_topology::Shard;
+use serde::de::DeserializeOwned;
+use tempfile::TempDir;
 
 use crate::{logging::Logging, remote::Access};
 
@@ -43,6 +47,29 @@ impl Archive {
         let options = Options { keep: self.keep, hold: self.hold, continue_after: self.continue_after };
         cutwater_archive::run(client, cutwater_archive::Archive::create(&self.to)?, options)
     }
+}
+
+/// The document that answers a question at a time in an archive, or at its last cut. Without a tenant, the operator asks.
+pub fn examine<T: DeserializeOwned>(
+    url: &str,
+    at: Option<&str>,
+    tenant: Option<&str>,
+    question: Question,
+) -> Result<T> {
+    let time = at.map(parse_time).transpose().map_err(|help| anyhow!("with --archive, --at is a time: {help}"))?;
+    let json = cutwater_archive::Archive::open(url)?.examine(time, asker(tenant)?, question, scratch()?.path())?;
+    Ok(serde_json::from_slice(&json)?)
+}
+
+/// The name under which the queries of a tenant are registered, or else the operator's.
+pub fn asker(tenant: Option<&str>) -> Result<&str> {
+    tenant.map(|name| format!("tenant:{name}").parse::<Subject>()).transpose().context("--tenant names no tenant")?;
+    Ok(tenant.unwrap_or(Shard::OPERATOR))
+}
+
+/// A folder for the sources' rows during a replay.
+pub fn scratch() -> Result<TempDir> {
+    TempDir::with_prefix("cutwater-replay-").context("cannot make a temporary folder")
 }
 
 /// In milliseconds since 1970.

@@ -11,6 +11,7 @@ mod output;
 mod allocator;
 mod archive;
 mod backup_target;
+mod changes;
 mod check;
 mod data_dir;
 mod demo;
@@ -74,6 +75,7 @@ enum Command {
     Why(remote::Why),
     Show(remote::Show),
     Ask(remote::Ask),
+    Changes(changes::Changes),
     Profile(remote::ShowProfile),
     Status(remote::Status),
     Drain(remote::Drain),
@@ -122,6 +124,7 @@ impl Command {
                 | Why(_)
                 | Show(_)
                 | Ask(_)
+                | Changes(_)
                 | Profile(_)
                 | Completions { .. }
         )
@@ -149,6 +152,7 @@ impl Command {
             Command::Why(why) => why.run(),
             Command::Show(show) => show.run(),
             Command::Ask(ask) => ask.run(),
+            Command::Changes(changes) => changes.run(),
             Command::Profile(profile) => profile.run(),
             Command::Drain(drain) => drain.run(),
             Command::Reshard(reshard) => reshard.run(),

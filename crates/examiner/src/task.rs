@@ -214,30 +214,39 @@ impl Cluster {
 
     /// The cut, with the positions of these sources.
     pub fn describe_cut(&self, sources: impl IntoIterator<Item = SourceId>) -> CutInfo {
-        let ExaminedCut { epoch, cut, revision, time, positions, marks, .. } = &self.at;
-        let sources = Vec::from_iter(sources);
-        let stale = sources.iter().filter(|source| self.at.stale.contains(source));
-        let stale = stale.map(|source| self.network.sources[source.0].name.clone()).collect();
-        let claims = Vec::from_iter(sources.into_iter().map(|SourceId(index)| Claim {
-            source: &self.network.sources[index].name,
-            position: positions[index].0,
-            mark: marks[index].0,
-        }));
-        let positions = claims.iter().map(|claim| (claim.source.to_owned(), claim.position)).collect();
-        let history = history::to_string(epoch.digest(), claims);
-        CutInfo {
-            behind: Default::default(),
-            cut: cut.0,
-            revision: *revision,
-            time: time.clone(),
-            positions,
-            history,
-            stale,
-        }
+        describe_cut(&self.network, &self.at, sources)
     }
 
     async fn wait(&self, need: Need) -> Supply {
         lock(&self.exchange).need = Some(need);
         poll_fn(|_| lock(&self.exchange).supply.take().map_or(Poll::Pending, Poll::Ready)).await
+    }
+}
+
+/// A cut, with the positions of some sources.
+pub(crate) fn describe_cut(
+    network: &Network,
+    at: &ExaminedCut,
+    sources: impl IntoIterator<Item = SourceId>,
+) -> CutInfo {
+    let ExaminedCut { epoch, cut, revision, time, positions, marks, .. } = at;
+    let sources = Vec::from_iter(sources);
+    let stale = sources.iter().filter(|source| at.stale.contains(source));
+    let stale = stale.map(|source| network.sources[source.0].name.clone()).collect();
+    let claims = Vec::from_iter(sources.into_iter().map(|SourceId(index)| Claim {
+        source: &network.sources[index].name,
+        position: positions[index].0,
+        mark: marks[index].0,
+    }));
+    let positions = claims.iter().map(|claim| (claim.source.to_owned(), claim.position)).collect();
+    let history = history::to_string(epoch.digest(), claims);
+    CutInfo {
+        behind: Default::default(),
+        cut: cut.0,
+        revision: *revision,
+        time: time.clone(),
+        positions,
+        history,
+        stale,
     }
 }

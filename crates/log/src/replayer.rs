@@ -16,8 +16,10 @@ use cutwater_log_client::cut_follower::slot;
 use cutwater_protocol::{
     EntryId,
     log::{
+        Reply,
         archive::{Point, SpanPage},
         backup::Header,
+        pages::PageToken,
     },
 };
 use cutwater_rows::Changes;
@@ -29,6 +31,7 @@ use crate::{
     backup::{self, Pages, catalog_of, invalid, point_of, state_of},
     heap::Heap,
     machine::{CutEntry, Cuts, Effects, Head, LogEntry, Registry, State, StateMachine, Taken},
+    replica::{CutBoundaries, ReplayedLog},
     storage::{EntryRange, LogFiles},
 };
 
@@ -58,6 +61,8 @@ pub struct Replayer {
     cuts: Log,
     /// The registry, and the sources but for some that have taken no write.
     logs: BTreeMap<Publisher, Log>,
+    /// If it [keeps the transactions](Replayer::keep_transactions): where the cuts end in each log that they have moved.
+    boundaries: Option<BTreeMap<Publisher, CutBoundaries>>,
 }
 
 /// Where the sources' rows lie.
@@ -88,12 +93,13 @@ struct Log {
     files: LogFiles,
     /// The entries that wait for [`Replayer::step`].
     queue: VecDeque<(EntryId, Bytes)>,
+    kept: Option<ReplayedLog>,
 }
 
 impl Log {
     fn new(state: State, files: LogFiles) -> Log {
         let effects = Effects::new(files.clone(), state.head.ordinal());
-        Log { began: state.head, state, effects, files, queue: VecDeque::new() }
+        Log { began: state.head, state, effects, files, queue: VecDeque::new(), kept: None }
     }
 
     /// Those of a page's entries that come next, up to an index.
@@ -115,14 +121,24 @@ impl Log {
     }
 
     /// Applies a page as far as a head. Only the entry in which that lies keeps its effects.
-    fn advance(&mut self, page: &SpanPage, head: Head) -> io::Result<()> {
+    fn advance(&mut self, page: &SpanPage, head: Head, keeps_entries: bool) -> io::Result<()> {
+        if keeps_entries && self.kept.is_none() {
+            self.kept = Some(ReplayedLog::new(
+                LogFiles::new(self.files.disk.clone(), format!("{}-kept", self.files.log)),
+                self.state.head,
+            )?);
+        }
         let mut range = self.next_of(page, head.end.index)?;
         let last = (range.end() == head.end).then(|| range.entries.pop()).flatten();
-        self.state.replay(&range, |_, _| {})?;
+        let mut heads = Vec::new();
+        self.state.replay(&range, |state, _| heads.push(state.head))?;
         if let Some(last) = last {
             self.effects.mark_stable(self.state.head.ordinal());
             self.apply(head.end, &last.data)?;
+            heads.push(self.state.head);
+            range.entries.push(last);
         }
+        self.kept.as_mut().map_or(Ok(()), |kept| kept.extend(range, heads))?;
         self.files.sweep_row_files()
     }
 
@@ -145,7 +161,23 @@ impl Replayer {
         let mut logs = BTreeMap::from_iter(states.into_iter().map(|(log, it)| (log, Log::new(it, scratch.files(log)))));
         let cuts = logs.remove(&Publisher::Cuts).expect("a backup has the cut log");
         point_of(&cuts.state)?;
-        Ok(Replayer { header, scratch, cuts, logs })
+        Ok(Replayer { header, scratch, cuts, logs, boundaries: None })
+    }
+
+    /// Has [`Replayer::advance`] keep the sources' transactions on the disk, for [`Replayer::read`].
+    pub fn keep_transactions(&mut self) {
+        self.boundaries = Some(BTreeMap::new());
+    }
+
+    /// Answers [`Request::Read`](cutwater_protocol::log::Request::Read). What is before the backup is gone.
+    pub fn read(&self, source: SourceId, from: PageToken, limit: usize, bytes: usize) -> io::Result<Reply> {
+        let log = Publisher::Source(source);
+        let Some(Log { kept: Some(kept), state: State { machine: StateMachine::Source(source), .. }, .. }) =
+            self.logs.get(&log)
+        else {
+            return Ok(Reply::Gone);
+        };
+        kept.read((source, self.boundaries.as_ref().and_then(|all| all.get(&log))), from, limit, bytes)
     }
 
     /// Its cut.
@@ -179,7 +211,8 @@ impl Replayer {
             let page = page?;
             if page.log != Publisher::Cuts {
                 let head = self.cuts().head(slot(page.log));
-                self.log_of(&page)?.advance(&page, head)?;
+                let keeps_entries = self.boundaries.is_some() && page.log != Publisher::Registry;
+                self.log_of(&page)?.advance(&page, head, keeps_entries)?;
             } else if !is_limited {
                 for (end, data) in self.cuts.next_of(&page, u64::MAX)?.iter() {
                     is_limited = is_limited || self.take_cut(end, data, limit)?.is_none();
@@ -209,6 +242,11 @@ impl Replayer {
             log.queue.extend(range.iter().map(|(end, data)| (end, data.clone())));
         }
         Ok(())
+    }
+
+    /// Whether any cut is queued.
+    pub fn has_queued(&self) -> bool {
+        !self.cuts.queue.is_empty()
     }
 
     /// Takes the next cut that is queued, unless it is after a time. Gives the exact changes of the sources' rows.
@@ -269,7 +307,17 @@ impl Replayer {
         if self.cuts().time.max(entry.time) > limit {
             return Ok(None);
         }
+        let (before, heads) =
+            (self.point(), Vec::from_iter(entry.heads.iter().map(|&(slot, _)| self.cuts().head(slot))));
         self.cuts.state.apply(end, data, &mut Effects::default())?;
+        for (&(slot, _), earlier) in entry.heads.iter().zip(heads) {
+            let (&Cuts { cut, time, .. }, head) = (self.cuts(), self.cuts().head(slot));
+            if let Some(all) = &mut self.boundaries {
+                let own =
+                    all.entry(log_in(slot)).or_insert_with(|| CutBoundaries::new(before.epoch, before.cut, earlier));
+                own.extend(&*self.scratch.disk, cut, head, time);
+            }
+        }
         Ok(Some(entry.heads.iter().map(|&(slot, _)| log_in(slot)).collect()))
     }
 

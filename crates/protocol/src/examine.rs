@@ -14,6 +14,8 @@ use crate::{Cut, Epoch, Lineage, Mark, Position, log::Transaction};
 
 /// Until its first part, an examiner says this often that it is at work.
 pub const HEARTBEAT: Duration = Duration::from_millis(500);
+/// How many nodes an explanation gets before it is cut off, unless its asker says.
+pub const DEFAULT_NODES: usize = 10_000;
 /// The size of a part of a document.
 pub const PART_BYTES: usize = cutwater_runtime::kib(64);
 

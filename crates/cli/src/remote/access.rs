@@ -60,7 +60,7 @@ pub struct Owner {
     /// Act as this tenant, and refuse a token of anybody else [default: as the token's subject, or else as the
     /// operator, whose queries see all rows]
     #[arg(long, short, value_name = "NAME", env = "CUTWATER_TENANT", global = true)]
-    tenant: Option<String>,
+    pub tenant: Option<String>,
     #[command(flatten)]
     access: Access,
 }

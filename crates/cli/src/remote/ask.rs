@@ -4,6 +4,7 @@ use std::io::{BufWriter, Write};
 
 use anyhow::Result;
 use cutwater_api::{QueryChange, Supposed};
+use cutwater_protocol::examine::Question;
 
 use super::{
     access::Owner,
@@ -20,9 +21,12 @@ use crate::counted;
 pub struct Ask {
     #[command(flatten)]
     text: Text,
-    /// Ask at this cursor [default: at a cut with every acknowledged write]
-    #[arg(long, value_name = "CURSOR", allow_hyphen_values = true)]
+    /// Ask at this cursor, or with --archive at this time [default: at a cut with every acknowledged write, or the archive's last]
+    #[arg(long, value_name = "CURSOR|TIME", allow_hyphen_values = true)]
     at: Option<String>,
+    /// Ask this archive, and no cluster
+    #[arg(long, value_name = "URL", conflicts_with = "stale")]
+    archive: Option<String>,
     /// Take the latest cut, and do not wait for any write
     #[arg(long, conflicts_with = "at")]
     stale: bool,
@@ -35,7 +39,13 @@ pub struct Ask {
 
 impl Ask {
     pub fn run(self) -> Result<()> {
-        let answer = self.owner.client()?.allowing_stale(self.stale).ask(&self.text.read()?, self.at.as_deref())?;
+        let at = self.at.as_deref();
+        let answer = match &self.archive {
+            Some(url) => {
+                crate::archive::examine(url, at, self.owner.tenant.as_deref(), Question::Ask(self.text.read()?))?
+            }
+            None => self.owner.client()?.allowing_stale(self.stale).ask(&self.text.read()?, at)?,
+        };
         if self.json { print_json(&answer) } else { print_rows(&answer.rows, &answer.cut_info) }
     }
 }

@@ -9,15 +9,18 @@ use std::{
 };
 
 use anstyle::{AnsiColor, Style};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use cutwater_api::Subject;
 use cutwater_client::{Explanation, Row, Step, StepKind};
+use cutwater_plan::Constant;
+use cutwater_protocol::examine::{self, Question};
 
 use super::{
     access::Access,
     notation::{parse_row, show_meta, show_stamp, show_text, show_value},
     print_json,
 };
+use crate::archive;
 
 const NOTE: Style = Style::new().dimmed();
 const FACT: Style = AnsiColor::Green.on_default();
@@ -40,9 +43,12 @@ pub struct Why {
     /// Whose query it is [default: the operator's, or the token's tenant's]
     #[arg(long, short, value_name = "NAME", env = "CUTWATER_TENANT")]
     tenant: Option<String>,
-    /// Explain it at this cursor [default: at the latest cut]
-    #[arg(long, value_name = "CURSOR", allow_hyphen_values = true)]
+    /// Explain it at this cursor, or with --archive at this time [default: at the latest cut]
+    #[arg(long, value_name = "CURSOR|TIME", allow_hyphen_values = true)]
     at: Option<String>,
+    /// Ask this archive, and no cluster
+    #[arg(long, value_name = "URL")]
+    archive: Option<String>,
     /// Go on where an explanation was cut off: the row is of this relation, of the query or of a program
     #[arg(long, value_name = "[PROGRAM.]RELATION")]
     from: Option<String>,
@@ -78,19 +84,44 @@ impl Why {
         };
         let (row, cursor, tenant, limit) = (self.row.0, self.at, self.tenant, self.limit);
         let why = cutwater_client::Why { row, cursor, tenant, relation, program, limit };
-        let explanation = self.access.client(Subject::Operator)?.why(&self.query, &why)?;
+        let explanation = match &self.archive {
+            Some(url) => archive::examine(url, why.cursor.as_deref(), None, question(self.query, &why)?)?,
+            None => self.access.client(Subject::Operator)?.why(&self.query, &why)?,
+        };
         if self.json {
             return print_json(&explanation);
         }
         let mut out = BufWriter::new(anstream::stdout());
-        draw(&mut out, &explanation)?;
+        draw(&mut out, &explanation, if self.archive.is_some() { "the archive's backup" } else { "the retention" })?;
         Ok(out.flush()?)
     }
 }
 
-fn draw(out: &mut dyn Write, Explanation { cursor, cut_info, nodes }: &Explanation) -> io::Result<()> {
+/// What a gateway would ask of an examiner.
+fn question(
+    query: String,
+    cutwater_client::Why { row, tenant, relation, program, limit, .. }: &cutwater_client::Why,
+) -> Result<Question> {
+    let constant = |value: &serde_json::Value| {
+        value.as_str().map(|text| Constant::Symbol(text.into())).or(value.as_i64().map(Constant::Number))
+    };
+    Ok(Question::Why(examine::Why {
+        tenant: archive::asker(tenant.as_deref())?.to_owned(),
+        query,
+        program: program.clone(),
+        relation: relation.clone(),
+        row: row
+            .iter()
+            .map(constant)
+            .collect::<Option<_>>()
+            .context("a row has only strings and integers of 64 bits")?,
+        limit: limit.unwrap_or(examine::DEFAULT_NODES).max(1),
+    }))
+}
+
+fn draw(out: &mut dyn Write, Explanation { cursor, cut_info, nodes }: &Explanation, horizon: &str) -> io::Result<()> {
     writeln!(out, "{NOTE}# at {}{NOTE:#}", show_stamp(cut_info))?;
-    let mut drawing = Drawing { out, nodes, is_drawn: vec![false; nodes.len()], later: VecDeque::new() };
+    let mut drawing = Drawing { out, nodes, horizon, is_drawn: vec![false; nodes.len()], later: VecDeque::new() };
     drawing.branch(0, "", "")?;
     while let Some(root) = drawing.later.pop_front() {
         if !drawing.is_drawn[root] {
@@ -109,6 +140,8 @@ fn draw(out: &mut dyn Write, Explanation { cursor, cut_info, nodes }: &Explanati
 struct Drawing<'a> {
     out: &'a mut dyn Write,
     nodes: &'a [Step],
+    /// What a fact was written before, if its transaction is not known.
+    horizon: &'a str,
     is_drawn: Vec<bool>,
     /// The nodes that go on as trees of their own.
     later: VecDeque<usize>,
@@ -117,7 +150,7 @@ struct Drawing<'a> {
 impl Drawing<'_> {
     /// Draws a node after `lead`, and all below it after `indent`.
     fn branch(&mut self, index: usize, lead: &str, indent: &str) -> io::Result<()> {
-        let Drawing { out, nodes, is_drawn, later } = self;
+        let Drawing { out, nodes, horizon, is_drawn, later } = self;
         let (node, premises) = (&nodes[index], nodes[index].kind.premises());
         let atom = format!("{}({})", name(node), values(&node.row));
         write!(out, "{NOTE}{lead}{NOTE:#}")?;
@@ -143,7 +176,7 @@ impl Drawing<'_> {
                 let meta = show_meta(node.meta.as_ref());
                 writeln!(out, "{FACT}{atom}{FACT:#}  {NOTE}written at {source}:{position}{when}{meta}{NOTE:#}")?;
             }
-            StepKind::Fact { .. } => writeln!(out, "{FACT}{atom}{FACT:#}  {NOTE}written before the retention{NOTE:#}")?,
+            StepKind::Fact { .. } => writeln!(out, "{FACT}{atom}{FACT:#}  {NOTE}written before {horizon}{NOTE:#}")?,
             StepKind::Absent => writeln!(out, "no {atom}")?,
             StepKind::Aggregate { text, value, rows, .. } => {
                 writeln!(out, "{} = {}", show_value(value), show_text(text))?;

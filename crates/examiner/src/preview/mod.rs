@@ -12,7 +12,7 @@ mod findings;
 mod gaps;
 mod programs;
 mod tenant;
-mod trial;
+pub(crate) mod trial;
 mod write;
 
 use std::collections::BTreeMap;

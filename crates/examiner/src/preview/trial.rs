@@ -1,24 +1,30 @@
 //! A program's evaluator, on the examination's thread and within the memory and work that its copies have.
 
 use cutwater_engine::{
-    Cause, DeltaRules, Evaluator, Exhausted, Part, Transaction, WorkLimit, planner::rewrite::shorten_chains,
+    Cause, DeltaRules, Evaluator, Exhausted, Part, Patience, Transaction, WorkLimit, planner::rewrite::shorten_chains,
 };
 use cutwater_protocol::examine::Failure;
-use cutwater_topology::{ByteSize, Program};
+use cutwater_topology::{ByteSize, Limits, Program};
 
 use super::one_thread;
 use crate::task::Cluster;
 
-pub(super) struct Trial<'p> {
-    program: &'p Program,
+pub(crate) struct Trial {
+    name: String,
+    memory: u64,
     evaluator: DeltaRules,
 }
 
-impl<'p> Trial<'p> {
-    pub fn new(cluster: &Cluster, program: &'p Program) -> Self {
+impl Trial {
+    pub fn new(cluster: &Cluster, program: &Program) -> Self {
+        Trial::within(&cluster.network.limits, cluster.patience.clone(), program)
+    }
+
+    pub fn within(limits: &Limits, patience: Patience, program: &Program) -> Self {
         let plan = if program.workers > 1 { &shorten_chains(&program.plan) } else { &*program.plan };
-        let evaluator = DeltaRules::with_parallelism(plan, one_thread());
-        Trial { program, evaluator: evaluator.with_memory(memory(program)).with_work(work(cluster, program)) }
+        let [memory, base] = [program.memory, program.work(limits)].map(|it| it.saturating_mul(program.workers.into()));
+        let evaluator = DeltaRules::with_parallelism(plan, one_thread()).with_memory(memory);
+        Trial { name: program.name.clone(), memory, evaluator: evaluator.with_work(WorkLimit { base, patience }) }
     }
 
     /// What a transaction does to the outputs.
@@ -29,21 +35,12 @@ impl<'p> Trial<'p> {
         while let Some(Part::Rows(relation, rows)) = self.evaluator.pull() {
             result.push((relation, rows));
         }
-        self.evaluator.exhausted().map_or(Ok(result), |exhausted| Err(failure(self.program, &exhausted)))
+        self.evaluator.exhausted().map_or(Ok(result), |exhausted| Err(failure(self, &exhausted)))
     }
 }
 
-fn memory(program: &Program) -> u64 {
-    program.memory.saturating_mul(program.workers.into())
-}
-
-fn work(cluster: &Cluster, program: &Program) -> WorkLimit {
-    let base = program.work(&cluster.network.limits).saturating_mul(program.workers.into());
-    WorkLimit { base, patience: cluster.patience.clone() }
-}
-
-fn failure(program: &Program, exhausted: &Exhausted) -> Failure {
-    let (name, memory, relation) = (&program.name, ByteSize(memory(program)), &exhausted.relation);
+fn failure(Trial { name, memory, .. }: &Trial, exhausted: &Exhausted) -> Failure {
+    let (memory, relation) = (ByteSize(*memory), &exhausted.relation);
     Failure::TooLarge(match &exhausted.cause {
         Cause::Work | Cause::Delay => format!("the program `{name}` would take too much work, in `{relation}`"),
         Cause::Memory { .. } => {

@@ -22,6 +22,7 @@ mod lookahead;
 mod positions;
 mod repairs;
 mod replay;
+mod replayed_log;
 mod requests;
 mod reserve;
 mod spans;
@@ -43,6 +44,7 @@ use cutwater_runtime::{Fatal, Instant, Io, Job, NodeId};
 use cutwater_stream::Outlet;
 use cutwater_topology::{Catalog, CatalogStamp, Publisher, SourceId};
 pub(crate) use repairs::{CutsBefore11, await_repairs, examine};
+pub(crate) use replayed_log::ReplayedLog;
 pub(crate) use requests::ReplyTo;
 
 use self::{

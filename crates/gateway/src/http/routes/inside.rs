@@ -36,8 +36,7 @@ use crate::{
     },
 };
 
-/// How many nodes an explanation gets before it is cut off, unless the request says, and how many it may ask for.
-const DEFAULT_NODES: usize = 10_000;
+/// How many nodes an explanation may be asked to have.
 const MAX_NODES: usize = 100_000;
 
 /// Explain a row
@@ -70,7 +69,7 @@ pub(super) async fn explain_row(
     if program.is_some() && relation.is_none() {
         return Err(bad_body("give the `relation` of that `program`".to_owned()).into());
     }
-    let limit = limit.unwrap_or(DEFAULT_NODES);
+    let limit = limit.unwrap_or(examine::DEFAULT_NODES);
     if !(1..=MAX_NODES).contains(&limit) {
         return Err(bad_body(format!("`limit` must be from 1 to {MAX_NODES}")).into());
     }

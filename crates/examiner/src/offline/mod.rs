@@ -1,0 +1,146 @@
+//! Examinations with no cluster, of logs that have been replayed from an archive.
+//!
+//! There are no streams then. So the programs that a question depends on are evaluated first, from the sources' rows, and the
+//! examination takes its rows from those. A [`Follower`] keeps such an evaluation up to date, and so gives a query's diffs.
+
+mod dataflow;
+
+use std::{collections::BTreeSet, io, sync::Arc};
+
+use cutwater_api::{Change, CutInfo};
+use cutwater_engine::Patience;
+use cutwater_plan::clock;
+use cutwater_protocol::{
+    examine::{Examination, ExaminedCut, Failure, Question, Why},
+    log,
+};
+use cutwater_rows::{Changes, Row, Sign, Value};
+use cutwater_stream::Selection;
+use cutwater_topology::{Catalog, Network, Output, ProgramId, Publisher, Shard, SourceId};
+
+use self::dataflow::{Dataflow, Relations};
+use crate::{
+    scope::{program_named, to_json},
+    task::{Need, Supply, Task, Yield, describe_cut},
+};
+
+/// The logs at one cut.
+pub trait Logs {
+    /// Shows all rows of a source, as inserts, a few of one relation at a time.
+    fn list_rows(&self, source: SourceId, take: &mut dyn FnMut(usize, Changes)) -> io::Result<()>;
+
+    /// The text of a query, if a tenant has one of this name.
+    fn query(&self, tenant: &str, name: &str) -> Option<log::RegisteredQuery>;
+
+    /// The reply to a [`log::Request::Scan`] or a [`log::Request::Read`].
+    fn call(&self, request: log::Request) -> io::Result<log::Reply>;
+}
+
+fn unreadable(error: io::Error) -> Failure {
+    Failure::Unavailable(error.to_string())
+}
+
+/// The document that an examiner would give for [`Question::Ask`] or [`Question::Why`].
+pub fn examine(catalog: Arc<Catalog>, examination: Examination, logs: &dyn Logs) -> Result<Vec<u8>, Failure> {
+    let network = catalog.network().clone();
+    let dataflow = match &examination.question {
+        Question::Ask(text) => Dataflow::of_views(&network, &examination.asker, text),
+        Question::Why(Why { program: Some(name), .. }) => Dataflow::of_inputs(&network, program_named(&network, name)),
+        Question::Why(Why { tenant, query, .. }) => {
+            let query = logs.query(tenant, query).ok_or_else(|| Failure::UnknownQuery(query.clone()))?;
+            Dataflow::of_views(&network, tenant, &query.text)
+        }
+        other => panic!("{other:?} needs a cluster"),
+    };
+    let facts = dataflow.load(logs, examination.at.seconds).map_err(unreadable)?;
+    let relations = dataflow.run_once(facts)?;
+    let (mut task, mut supply) = (Task::new(catalog, network, examination, Patience::new(Patience::LOAD)), None);
+    loop {
+        let need;
+        (task, need) = match task.resume(supply) {
+            Yield::Needs(task, need) => (task, need),
+            Yield::Ended(document) => {
+                let (mut document, mut json) = (document?, Vec::new());
+                while !document.is_empty() {
+                    json.extend_from_slice(&document.take_part());
+                }
+                return Ok(json);
+            }
+        };
+        supply = Some(match need {
+            Need::Rows(wanted, _) | Need::RowsAt(wanted, _) => {
+                Supply::Rows(wanted.iter().flat_map(|(publisher, it)| select(&relations, *publisher, it)).collect())
+            }
+            Need::Replies(requests) => Supply::Replies(
+                requests.into_iter().map(|it| logs.call(it)).collect::<Result<_, _>>().map_err(unreadable)?,
+            ),
+        });
+    }
+}
+
+/// As a publisher would. The rows have been fitted to their columns, and an examination itself picks out one symbol's.
+fn select<'a>(
+    relations: &'a Relations,
+    publisher: Publisher,
+    selection: &'a Selection,
+) -> impl Iterator<Item = (usize, Changes)> {
+    let lists = relations.get(&Output { publisher, relation: selection.relation });
+    lists.into_iter().flatten().map(|rows| (selection.label, rows.clone()))
+}
+
+/// One query's answer, from cut to cut of one revision.
+pub struct Follower {
+    dataflow: Dataflow,
+    seconds: u64,
+}
+
+impl Follower {
+    /// Evaluates a query at the logs' cut, which was taken so many seconds after 1970. Gives its answer too.
+    pub fn new(
+        network: &Arc<Network>,
+        tenant: &str,
+        text: &str,
+        (logs, seconds): (&dyn Logs, u64),
+    ) -> Result<(Follower, Vec<Changes>), Failure> {
+        let mut dataflow = Dataflow::of_answer(network, tenant, text)?;
+        let facts = dataflow.load(logs, seconds).map_err(unreadable)?;
+        let answer = answer_in(dataflow.step(facts)?);
+        Ok((Follower { dataflow, seconds }, answer))
+    }
+
+    /// The diff of the next cut, given its changes of the sources.
+    pub fn step(&mut self, mut changes: Vec<(Output, Changes)>, seconds: u64) -> Result<Vec<Changes>, Failure> {
+        changes.push((Output::CLOCK, clock::changes(Some(self.seconds), seconds)));
+        self.seconds = seconds;
+        let mut facts = Relations::new();
+        changes.into_iter().for_each(|(output, rows)| self.dataflow.admit(&mut facts, output, &rows));
+        Ok(answer_in(self.dataflow.step(facts)?))
+    }
+
+    /// A cut, with the positions of the sources that the query depends on.
+    pub fn describe(&self, at: &ExaminedCut) -> CutInfo {
+        describe_cut(&self.dataflow.network, at, self.dataflow.sources())
+    }
+}
+
+fn answer_in(relations: Relations) -> Vec<Changes> {
+    let is_answer = |output: &Output| output.publisher == Publisher::Program(QUERY);
+    relations.into_iter().filter(|(output, _)| is_answer(output)).flat_map(|(_, lists)| lists).collect()
+}
+
+/// A query is evaluated as the program that comes after all others.
+const QUERY: ProgramId = ProgramId(usize::MAX);
+
+/// An exact diff as JSON, with its rows in order.
+pub fn describe_diff(diff: &[Changes]) -> Change {
+    let rows = |wanted| {
+        let rows = diff.iter().flat_map(Changes::iter).filter(|&(sign, _)| sign == wanted);
+        let sorted = BTreeSet::from_iter(rows.map(|(_, row): (_, Row)| Vec::<Value>::from_iter(row.values())));
+        sorted.into_iter().map(|row| row.into_iter().map(to_json).collect()).collect()
+    };
+    Change { insert: rows(Sign::Insert), delete: rows(Sign::Delete) }
+}
+
+fn is_operator(tenant: &str) -> bool {
+    tenant == Shard::OPERATOR
+}
