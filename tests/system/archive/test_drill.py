@@ -41,7 +41,7 @@ def start_archiver(cluster, s3):
 
 @pytest.mark.slow
 def test_a_lost_region_is_restored_to_the_last_archived_cut_and_is_archived_again(s3):
-    acknowledged = {}
+    acknowledged = []
 
     def write(cluster):
         with suppress(Exception):
@@ -49,7 +49,7 @@ def test_a_lost_region_is_restored_to_the_last_archived_cut_and_is_archived_agai
                 changes = {"producer": "p", "seq": n, "insert": {"item": [[n]]}, "delete": {"item": [[n - 100]]}}
                 if cluster.call("source:s", "POST", "/v1/sources/s/transactions", changes, patience=10)[0] != 200:
                     return
-                acknowledged[n] = time.time()
+                acknowledged.append(n)
 
     with Cluster(FILES, hosts=3) as old:
         archive = Archive(old, s3.url, s3.environment)
@@ -57,7 +57,10 @@ def test_a_lost_region_is_restored_to_the_last_archived_cut_and_is_archived_agai
         old.register("t", "q", ".decl q(n: number) .output q q(n) :- items(n).")
         threading.Thread(target=write, args=[old], daemon=True).start()
         archive.catch_up()
-        eventually(lambda: len(acknowledged) > 3000)
+        eventually(lambda: len(acknowledged) > 200)
+        promised = len(acknowledged)
+        for _ in range(3):
+            archive.catch_up()
         archived = seconds(archive.note()["time"])
         archivers[0].process.kill()
         old.crash()
@@ -75,7 +78,7 @@ def test_a_lost_region_is_restored_to_the_last_archived_cut_and_is_archived_agai
             assert wait_for(lambda: is_healthy(new))
             position = new.ok("operator", "GET", "/v1/sources/s/producers/p")["seq"]
             print(f"lost {lost_at - cut_at:.2f} s and {last - position} of {last} writes")
-            assert cut_at >= archived and position <= last + 1
+            assert cut_at >= archived and promised <= position <= last + 1
             assert sorted(read(new, position)[1]["rows"]) == [[n] for n in range(position - 99, position + 1)]
 
             start_archiver(new, s3)
