@@ -13,6 +13,7 @@ import {
   readEvent,
   readSubscription,
   type Row,
+  type SourceRows,
   type Subscription,
   type Supposed,
   type Value,
@@ -21,7 +22,7 @@ import {
 } from "./documents.js";
 import { type Problem, Refused, type RuleError } from "./errors.js";
 import { type Call, Gateways, ignore, pause, segment, type Token } from "./gateways.js";
-import { stringifyValue } from "./json.js";
+import { parse, stringifyValue } from "./json.js";
 import { Producer, type ProducerOptions } from "./producer.js";
 import { readEvents } from "./sse.js";
 import { Vector } from "./vector.js";
@@ -156,6 +157,21 @@ export class Client {
     const latest = await latestWrite(this.#gateways, source, producer, { signal });
     this.#latestWrites.set(JSON.stringify([source, producer]), latest && { ...latest });
     return latest;
+  }
+
+  /** The present rows of a source's relation, or those that have these values in some leading columns. */
+  async sourceRows(
+    source: string,
+    relation: string,
+    { where = {}, signal }: CallOptions & { where?: Readonly<Record<string, Value>> } = {},
+  ): Promise<SourceRows> {
+    const text = (value: Value) => (typeof value === "string" ? value : stringifyValue(value));
+    const parameters = new URLSearchParams(
+      Object.entries(where).map(([name, value]): [string, string] => [name, text(value)]),
+    );
+    const path = `sources/${segment(source)}/relations/${segment(relation)}?${parameters}`;
+    const answer = await this.#gateways.send({ method: "GET", path, signal });
+    return this.#gateways.sightings.note((await parse(answer)) as SourceRows);
   }
 
   /** Tells a source that its writer is alive, by an empty transaction. From then on it is stale if it falls silent. */

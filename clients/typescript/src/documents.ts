@@ -5,6 +5,14 @@ import { parse } from "./json.js";
 /** A string for a symbol. A number is a `number` below 2^53, and a `bigint` from there on. */
 export type Value = string | number | bigint;
 
+/** Some rows of a source, as a write takes them. */
+export interface SourceRows {
+  columns: { name: string; type: "symbol" | "number" | "json" }[];
+  rows: Json[][];
+  position: number;
+  history: string;
+}
+
 /** What a source's `json` column takes. */
 export type Json = Value | boolean | null | readonly Json[] | { readonly [key: string]: Json | undefined };
 

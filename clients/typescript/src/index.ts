@@ -27,6 +27,7 @@ export type {
   Pattern,
   Positions,
   Row,
+  SourceRows,
   Step,
   Subscription,
   Supposed,
@@ -36,5 +37,5 @@ export type {
 } from "./documents.js";
 export { Aborted, CutwaterError, InDoubt, Refused, Unavailable, Unresolved } from "./errors.js";
 export type { RuleError } from "./errors.js";
-export type { Collection, Rows, Transaction } from "./transaction.js";
+export type { Clear, Collection, Rows, Transaction } from "./transaction.js";
 export type { Producer, ProducerOptions, Receipt } from "./producer.js";

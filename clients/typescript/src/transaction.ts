@@ -10,10 +10,13 @@ export type Collection<Item> = Iterable<Item> & ({ readonly length: number } | {
 /** Rows by the name of their relation. */
 export type Rows<Column = Json> = Readonly<Record<string, Collection<readonly Column[]>>>;
 
+/** A relation, or its rows that have these values in some leading columns. */
+export type Clear = string | { readonly relation: string; readonly where: Readonly<Record<string, Json>> };
+
 /** Its changes apply in this order. */
 export interface Transaction {
-  /** Relations to empty. Only the net change flows on. */
-  clear?: readonly string[];
+  /** What to empty. Only the net change flows on. */
+  clear?: readonly Clear[];
   /** In a relation with a key, the other columns may be null. */
   delete?: Rows;
   insert?: Rows;
@@ -52,8 +55,8 @@ export function encode(transaction: Transaction, sightings: Sightings): Encoded 
   const followed = { ...follows, ...ifPositions };
   const history =
     (Object.keys(followed).length > 0 && (transaction.history || sightings.historyOf(followed))) || undefined;
-  const clear = transaction.clear?.length ? transaction.clear : undefined;
-  const front = JSON.stringify({ meta, alone, clear }).slice(1, -1);
+  const clear = transaction.clear?.length ? `"clear":[${transaction.clear.map(encodeClear).join()}]` : "";
+  const front = [JSON.stringify({ meta, alone }).slice(1, -1), clear].filter(Boolean).join();
   const rows = `"delete":${encodeRelations(transaction.delete)},"insert":${encodeRelations(transaction.insert)}`;
   return {
     changes: front ? `${front},${rows}` : rows,
@@ -62,6 +65,13 @@ export function encode(transaction: Transaction, sightings: Sightings): Encoded 
     isConditional: Boolean(ifPositions),
     checkpoint: JSON.stringify(transaction.checkpoint ?? null),
   };
+}
+
+/** A value that is `undefined` is an error, as to leave it out would clear more. */
+function encodeClear(clear: Clear): string {
+  if (typeof clear === "string") return JSON.stringify(clear);
+  const where = Object.entries(clear.where).map(([name, value]) => `${JSON.stringify(name)}:${stringifyCell(value)}`);
+  return `{"relation":${JSON.stringify(String(clear.relation))},"where":{${where.join()}}}`;
 }
 
 function encodeRelations(relations: Rows = {}): string {
@@ -101,7 +111,7 @@ function check(transaction: Transaction): void {
     isPlain(transaction) && Object.keys(transaction).every(isKnown),
     `a transaction is a plain object, with some of ${MEMBERS.join(", ")}`,
   );
-  expect(Array.isArray(transaction.clear ?? []), "clear is an array of names");
+  expect(Array.isArray(transaction.clear ?? []), "clear is an array of names, or of objects with a relation and where");
   for (const relations of [transaction.delete ?? {}, transaction.insert ?? {}]) {
     expect(
       isPlain(relations) && !inheritsMembers(relations),

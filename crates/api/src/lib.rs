@@ -34,7 +34,8 @@ pub use revisions::{
 };
 pub use row::{Positions, Row};
 pub use sources::{
-    Batch, BatchWritten, Changes, EarlierWrite, Logged, Pipelined, ProducerState, Transaction, WriteHeader, Written,
+    Batch, BatchWritten, Changes, Clear, EarlierWrite, Logged, Pipelined, ProducerState, SourceRows, Transaction,
+    WriteHeader, Written,
 };
 pub use token::{EXPECTED_SUBJECT, Grant, Subject, TokenError, Verifier, mint, mint_for_subscription, mint_own};
 

@@ -56,9 +56,9 @@ pub struct Transaction {
     /// Gives it a cut in which no other transaction is new. Each diff of that cut names it as its `cause`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub alone: bool,
-    /// Relations to empty first.
+    /// What to empty first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub clear: Vec<String>,
+    pub clear: Vec<Clear>,
     /// Rows by relation. They apply before the inserts. Outside a relation's key, `null` matches any value.
     #[serde(deserialize_with = "each_name_once")]
     #[schema(value_type = BTreeMap<String, Vec<schema::SourceRow>>)]
@@ -67,6 +67,43 @@ pub struct Transaction {
     #[serde(deserialize_with = "each_name_once")]
     #[schema(value_type = BTreeMap<String, Vec<schema::SourceRow>>)]
     pub insert: BTreeMap<String, Vec<Row>>,
+}
+
+/// What a transaction empties.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged, deny_unknown_fields, expecting = "a name, or an object with `relation` and `where`")]
+pub enum Clear {
+    /// The relation of this name.
+    Whole(String),
+    /// Some of its rows.
+    Where {
+        /// Its name.
+        relation: String,
+        /// The value that they have in each of some leading columns, by name.
+        #[serde(deserialize_with = "each_name_once")]
+        #[schema(value_type = BTreeMap<String, schema::SourceValue>)]
+        r#where: BTreeMap<String, serde_json::Value>,
+    },
+}
+
+impl<T: Into<String>> From<T> for Clear {
+    fn from(relation: T) -> Clear {
+        Clear::Whole(relation.into())
+    }
+}
+
+/// Some of a source's rows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SourceRows {
+    /// Those of their relation.
+    pub columns: Vec<crate::status::Column>,
+    /// At which the source had them. It may be given in `if_positions`.
+    pub position: u64,
+    /// That of the position.
+    pub history: String,
+    /// As a write takes them, in no order.
+    #[schema(value_type = Vec<schema::SourceRow>)]
+    pub rows: Vec<Row>,
 }
 
 /// A write's place among the several that its producer has in flight.
@@ -136,9 +173,9 @@ pub struct Changes {
     /// Gives it a cut in which no other transaction is new. Each diff of that cut names it as its `cause`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub alone: bool,
-    /// The relations to empty first.
+    /// What to empty first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub clear: Vec<String>,
+    pub clear: Vec<Clear>,
     /// The rows to delete from each relation. Outside a relation's key, `null` matches any value.
     #[schema(value_type = BTreeMap<String, Vec<schema::SourceRow>>)]
     pub delete: BTreeMap<String, Vec<Row>>,

@@ -35,9 +35,9 @@ use cutwater_api::{
     programs::Profile, status::Relation,
 };
 pub use cutwater_api::{
-    Answer, Behind, Cause, Change, Changes, CutInfo, ErrorCode, Event, EventKind, Explanation, Meta, Page, Positions,
-    Problem, Query, QueryChange, Read, RelationRows, Row, RuleError, Step, StepKind, Subject, Supposed, TenantQuery,
-    Transaction, Waiting, Why,
+    Answer, Behind, Cause, Change, Changes, Clear, CutInfo, ErrorCode, Event, EventKind, Explanation, Meta, Page,
+    Positions, Problem, Query, QueryChange, Read, RelationRows, Row, RuleError, SourceRows, Step, StepKind, Subject,
+    Supposed, TenantQuery, Transaction, Waiting, Why,
     subscriptions::{Queries, Release, Subscription, SubscriptionDefinition, SubscriptionState, Wildcard},
 };
 use reqwest::{
@@ -343,6 +343,14 @@ impl Client {
     /// A source's relations, with their columns and keys.
     pub fn relations(&self, source: &str) -> Result<Vec<Relation>, Error> {
         parse(self.call(Method::GET, &["sources", source, "relations"], |request| request)?)
+    }
+
+    /// The present rows of a source's relation, or those with the given texts in some leading columns.
+    pub fn source_rows(&self, source: &str, relation: &str, leading: &[(&str, &str)]) -> Result<SourceRows, Error> {
+        let path = ["sources", source, "relations", relation];
+        let rows: SourceRows = parse(self.call(Method::GET, &path, |request| request.query(leading))?)?;
+        self.sightings.note(&rows.history, 1);
+        Ok(rows)
     }
 
     /// Turns it into a writer to one source that does not wait for each answer.

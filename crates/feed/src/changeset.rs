@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use cutwater_api::{Row, Transaction};
+use cutwater_api::{Clear, Row, Transaction};
 use foldhash::HashMap;
 use serde::Serialize;
 use serde_json::Value;
@@ -26,7 +26,8 @@ pub(crate) struct Changeset {
 #[derive(Default)]
 struct RelationChanges {
     json_columns: Vec<usize>,
-    is_cleared: bool,
+    /// All the rows that follow are within it.
+    cleared: Option<Clear>,
     /// Each changed key, in the form that deletes its row, and the row that it has now.
     rows: HashMap<Row, Option<Row>>,
     /// The rows that were [loaded](Changeset::load), as JSON with a comma after each.
@@ -39,9 +40,9 @@ impl Changeset {
         self.bytes
     }
 
-    pub(crate) fn clear(&mut self, relation: &Relation) {
+    pub(crate) fn clear(&mut self, relation: &Relation, cleared: Clear) {
         self.relations.remove(&relation.name);
-        self.of(relation).is_cleared = true;
+        self.of(relation).cleared = Some(cleared);
     }
 
     fn of(&mut self, relation: &Relation) -> &mut RelationChanges {
@@ -75,7 +76,7 @@ impl Changeset {
         self.bytes += later.bytes;
         for (name, changes) in later.relations {
             let own = self.relations.entry(name).or_default();
-            if changes.is_cleared {
+            if changes.cleared.is_some() {
                 *own = changes;
             } else {
                 own.rows.extend(changes.rows);
@@ -88,7 +89,7 @@ impl Changeset {
     pub(crate) fn encode(self, mut head: Transaction) -> Vec<u8> {
         let (mut json, mut deletes) = (Vec::with_capacity(self.bytes), Vec::new());
         json.extend(br#"{"insert":{"#);
-        for (name, RelationChanges { json_columns, is_cleared, rows, mut loaded }) in self.relations {
+        for (name, RelationChanges { json_columns, cleared, rows, mut loaded }) in self.relations {
             let mut deleted = Vec::new();
             for (key, row) in rows {
                 match row {
@@ -102,7 +103,7 @@ impl Changeset {
                     [b"[", rows, b"],"].into_iter().for_each(|part| out.extend(part));
                 }
             }
-            head.clear.extend(is_cleared.then_some(name));
+            head.clear.extend(cleared);
         }
         json.pop_if(|last| *last == b',');
         json.extend(br#"},"delete":{"#);
@@ -120,7 +121,7 @@ impl Changeset {
 }
 
 /// What a row counts for in a write. Narrow rows count for more than their JSON, which bounds how many a write has.
-pub(crate) fn bytes_of(row: &Row) -> usize {
+pub fn bytes_of(row: &Row) -> usize {
     row.iter().map(|value| VALUE_BYTES + value.as_str().map_or(0, str::len)).sum()
 }
 
@@ -162,7 +163,7 @@ mod tests {
         changes.set(&b, row("x"), Some(row("x")));
         changes.set(&c, row("y"), Some(row("y")));
         later.set(&b, row("x"), None);
-        later.clear(&a);
+        later.clear(&a, "a".into());
         ["\"],", "\n"].into_iter().for_each(|text| later.load(&a, &row(text)));
         changes.append(later);
         assert!(!changes.can_append());

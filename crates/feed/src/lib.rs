@@ -12,7 +12,8 @@ mod replacement;
 mod schema;
 mod sink;
 
-pub use replacement::begin_replacement;
+pub use changeset::bytes_of;
+pub use replacement::{begin_replacement, clear_of};
 pub use schema::{Column, ColumnType, Relation};
 pub use sink::{Sink, SinkError};
 

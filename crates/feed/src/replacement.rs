@@ -7,12 +7,16 @@
 //! A replacement opens its sink, and then takes each claim by compare-and-set. It stands back from one that is a lock, and
 //! first fences the producer of any other. So of two that overlap only one writes rows, and one that fits a single write
 //! never holds the source. The parts of one that was broken off stay hidden until it has been run again.
+//!
+//! One of only some rows has those in its producer's name. If it fits a single write it takes no claim, so that any number of accounts
+//! are replaced side by side. It only stands back from a lock on rows that may be its own.
 
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
-use cutwater_api::{ProducerState, Transaction};
+use cutwater_api::{Clear, ProducerState, Transaction};
 use cutwater_client::{Client, Error, ErrorCode};
+use serde_json::{Value, json};
 
 use crate::{
     Relation, Sink,
@@ -24,17 +28,26 @@ const CLAIMING: &str = "claiming";
 /// The most that a producer's name has of its relations' names.
 const NAMES_BYTES: usize = 240;
 
-/// A sink whose open transaction has emptied these relations, for about so many `bytes` of rows. It needs a `second`
-/// client, as the sink takes the first.
+/// The same if it also has some values, and the most that it has of the first of those.
+const SCOPED_NAMES_BYTES: usize = 100;
+const VALUE_BYTES: usize = 100;
+const WHERE: &str = " where ";
+
+/// A sink whose open transaction has emptied these relations, or their rows that have some `leading` values. The new rows
+/// [come to](crate::bytes_of) so many `bytes`. It needs a `second` client, as the sink takes the first.
 pub fn begin_replacement(
     client: Client,
     second: &Client,
     source: &str,
-    relations: &[&Relation],
+    (relations, leading): (&[&Relation], &[(String, Value)]),
     bytes: u64,
 ) -> Result<Sink> {
     let names = BTreeSet::from_iter(relations.iter().map(|relation| &*relation.name));
-    let (producer, producers) = (producer_for(&names), Producers { client: second, source });
+    let (producer, producers) = (producer_for(&names, leading), Producers { client: second, source });
+    let take = |relation| match leading.is_empty() || bytes >= WRITE_BYTES as u64 {
+        true => producers.claim(relation, &producer),
+        false => producers.stand_back(relation, &producer),
+    };
     // One that will hold the source anyway does so at once, or smaller ones could fence it time and again.
     if bytes >= WRITE_BYTES as u64
         && let state @ ProducerState { continued: false, .. } = producers.state(&producer)?
@@ -42,7 +55,7 @@ pub fn begin_replacement(
         producers.swap(&producer, &state, Some(CLAIMING), true)?;
     }
     let mut sink = Sink::open(client, source, &producer)?;
-    if let Err(error) = names.iter().try_for_each(|relation| producers.claim(relation, &producer)) {
+    if let Err(error) = names.iter().try_for_each(|&relation| take(relation)) {
         if sink.checkpoint() == Some(CLAIMING) {
             sink.commit(None)?;
             sink.flush()?;
@@ -50,16 +63,49 @@ pub fn begin_replacement(
         return Err(error);
     }
     sink.restart();
-    relations.iter().for_each(|relation| sink.clear(relation));
+    relations.iter().for_each(|relation| sink.clear_some(relation, clear_of(relation, leading)));
     Ok(sink)
 }
 
-fn producer_for(relations: &BTreeSet<&str>) -> String {
-    let names = Vec::from_iter(relations.iter().copied()).join(",");
-    if names.len() <= NAMES_BYTES {
-        return format!("replace:{names}");
+/// What empties a relation, or its rows that have some leading values.
+pub fn clear_of(relation: &Relation, leading: &[(String, Value)]) -> Clear {
+    match (relation.name.clone(), leading) {
+        (relation, []) => Clear::Whole(relation),
+        (relation, _) => Clear::Where { relation, r#where: leading.iter().cloned().collect() },
     }
-    format!("replace:{names:.NAMES_BYTES$}{:08x}", crc32c::crc32c(names.as_bytes()))
+}
+
+/// As in `replace:rule,route where "acme"`. Any further values are a checksum, after a tab.
+fn producer_for(relations: &BTreeSet<&str>, leading: &[(String, Value)]) -> String {
+    let checksum = |text: &str| format!("{:08x}", crc32c::crc32c(text.as_bytes()));
+    let at_most = |bytes, text: String| match text.len() <= bytes {
+        true => text,
+        false => text[..text.floor_char_boundary(bytes)].to_owned() + &checksum(&text),
+    };
+    let names = Vec::from_iter(relations.iter().copied()).join(",");
+    let Some(((_, first), rest)) = leading.split_first() else {
+        return format!("replace:{}", at_most(NAMES_BYTES, names));
+    };
+    let rest = if rest.is_empty() { String::new() } else { format!("\t{}", checksum(&json!(rest).to_string())) };
+    format!("replace:{}{WHERE}{}{rest}", at_most(SCOPED_NAMES_BYTES, names), at_most(VALUE_BYTES, first.to_string()))
+}
+
+/// The first of the values in such a name.
+fn account_of(producer: &str) -> Option<&str> {
+    producer.split_once(WHERE)?.1.split('\t').next()
+}
+
+fn claim_of(relation: &str) -> String {
+    format!("replacing:{relation:.NAMES_BYTES$}")
+}
+
+fn check_is_no_lock(relation: &str, other: &str, theirs: &ProducerState) -> Result<()> {
+    ensure!(
+        !theirs.continued,
+        "`{relation}` is being replaced by the producer `{other}`, so this changes nothing. Wait for that \
+         command to end, or if it was broken off, run it again for the relations in that name"
+    );
+    Ok(())
 }
 
 /// A source's producers, as registers.
@@ -69,17 +115,20 @@ struct Producers<'a> {
 }
 
 impl Producers<'_> {
+    fn stand_back(&self, relation: &str, producer: &str) -> Result<()> {
+        let may_overlap =
+            |other: &String| other != producer && account_of(other).is_none_or(|it| Some(it) == account_of(producer));
+        let other = self.state(&claim_of(relation))?.checkpoint.filter(may_overlap);
+        other.map_or(Ok(()), |other| check_is_no_lock(relation, &other, &self.state(&other)?))
+    }
+
     fn claim(&self, relation: &str, producer: &str) -> Result<()> {
-        let claim = format!("replacing:{relation:.NAMES_BYTES$}");
+        let claim = claim_of(relation);
         loop {
             let state = self.state(&claim)?;
             if let Some(other) = state.checkpoint.as_deref().filter(|other| *other != producer) {
                 let theirs = self.state(other)?;
-                ensure!(
-                    !theirs.continued,
-                    "`{relation}` is being replaced by the producer `{other}`, so this changes nothing. Wait for that \
-                     command to end, or if it was broken off, run it again for the relations in that name"
-                );
+                check_is_no_lock(relation, other, &theirs)?;
                 // It may be about to send its rows.
                 if !self.swap(other, &theirs, None, false)? {
                     continue;

@@ -237,7 +237,12 @@ impl Sink {
 
     /// Empties a relation.
     pub fn clear(&mut self, relation: &Relation) {
-        self.open.clear(relation);
+        self.open.clear(relation, relation.name.clone().into());
+    }
+
+    /// Empties some of a relation. The sink must be given no row beyond that.
+    pub(crate) fn clear_some(&mut self, relation: &Relation, cleared: cutwater_api::Clear) {
+        self.open.clear(relation, cleared);
     }
 
     /// Inserts a row. In a relation with a key, it replaces the row that has the same key.

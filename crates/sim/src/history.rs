@@ -31,8 +31,17 @@ pub(crate) struct LogRead {
     pub(crate) bytes: Vec<u8>,
 }
 
+/// All pages of a read of a source's rows.
+pub(crate) struct RowsRead {
+    pub(crate) source: SourceId,
+    pub(crate) scope: (usize, Vec<Constant>),
+    pub(crate) position: Position,
+    pub(crate) rows: Vec<Vec<Constant>>,
+}
+
 #[derive(Default)]
 pub(crate) struct History {
+    pub(crate) rows_reads: Vec<RowsRead>,
     pub(crate) writes: Vec<Write>,
     pub(crate) log_reads: Vec<LogRead>,
     /// The cuts that those named.
@@ -90,7 +99,8 @@ pub(crate) struct Write {
 /// The rows of a transaction, each with its relation.
 #[derive(Debug, Default)]
 pub(crate) struct Edit {
-    pub(crate) clears: Vec<usize>,
+    /// Each with the values of some leading columns. Those without any come first.
+    pub(crate) clears: Vec<(usize, Vec<Constant>)>,
     /// One from a relation with a key may lack its last column, which is then sent as null.
     pub(crate) deletes: Vec<(usize, Vec<Constant>)>,
     pub(crate) inserts: Vec<(usize, Vec<Constant>)>,

@@ -73,7 +73,9 @@ impl<'a> Oracle<'a> {
             let mut states = vec![Offered::default()];
             for edit in log {
                 let mut rows = states[states.len() - 1].clone();
-                edit.clears.iter().for_each(|relation| rows[*relation].clear());
+                edit.clears
+                    .iter()
+                    .for_each(|(relation, leading)| rows[*relation].retain(|old| !old.starts_with(leading)));
                 edit.deletes
                     .iter()
                     .for_each(|(relation, row)| rows[*relation].retain(|old| !old.starts_with(&with_defaults(row))));
@@ -102,6 +104,11 @@ impl<'a> Oracle<'a> {
     /// Whether a source has other rows at a position than just before.
     pub(crate) fn changes_at(&self, source: usize, position: usize) -> bool {
         self.sources[source][position] != self.sources[source][position - 1]
+    }
+
+    /// The rows of one of a source's relations at a position.
+    pub(crate) fn rows_of(&self, source: usize, position: usize, relation: usize) -> Option<&Rows> {
+        Some(&self.sources[source].get(position)?[relation])
     }
 
     /// A query's answer.

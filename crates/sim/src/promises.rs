@@ -12,7 +12,7 @@ use cutwater_topology::{Publisher, Shard, SourceId};
 
 use crate::{
     failures::Failures,
-    history::{Event, Expiry, History, LogRead, Write},
+    history::{Event, Expiry, History, LogRead, RowsRead, Write},
     oracle::{Oracle, State},
     random_network::{Query, RandomNetwork},
 };
@@ -45,6 +45,7 @@ pub(crate) fn check(retention: Duration, history: &History) {
     record.answers_are_fresh();
     let edits = Vec::from_iter(record.logs.iter().map(|log| Vec::from_iter(log.iter().map(|write| &write.edit))));
     let oracle = &mut Oracle::new(specs, &edits);
+    record.rows_are_read_exactly(oracle);
     record.answers_are_exact(oracle);
     record.partial_answers_are_exact(oracle);
     record.what_is_alone_has_its_own_cut(oracle);
@@ -110,6 +111,17 @@ fn nothing_lost_or_doubled(history: &History, source: SourceId, included: Positi
 }
 
 impl Record<'_> {
+    /// The pages of a read of a source have each row of its scope once, as of the position that they name.
+    fn rows_are_read_exactly(&self, oracle: &Oracle) {
+        for RowsRead { source, scope: (relation, leading), position, rows } in &self.history.rows_reads {
+            let all = oracle.rows_of(source.0, position.0 as usize, *relation).expect("a position that was written");
+            let mut rows = Vec::from_iter(rows);
+            rows.sort();
+            let expected = Vec::from_iter(all.iter().filter(|row| row.starts_with(leading)));
+            assert_eq!(rows, expected, "promise 1: {source:?} reads other rows than it had at {position:?}");
+        }
+    }
+
     /// No cut has a write and lacks what that write follows.
     fn writes_follow_what_they_name(&self) {
         for (cut, vector) in &self.cuts {

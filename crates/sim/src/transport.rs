@@ -186,7 +186,7 @@ fn admit(network: &Network, request: Request) -> Option<Request> {
                 .for_each_change(|_, it| fits &= it.row.values().count() <= known.relations[it.relation].columns.len());
             fits.then(|| Request::Write { source, batch: batch.for_source(known) })
         }
-        Request::Read { source, .. } | Request::LatestWrite { source, .. } => {
+        Request::Read { source, .. } | Request::Rows(source, _) | Request::LatestWrite { source, .. } => {
             network.sources.get(source.0).filter(|source| !source.is_removed).map(|_| request)
         }
         request => Some(request),

@@ -3,25 +3,27 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cutwater_api::ErrorCode;
+use cutwater_datalog::reference::owned;
 use cutwater_gateway::{Reply, Request};
 use cutwater_plan::Constant;
 use cutwater_protocol::{
     Position,
     log::{
-        IdempotencyKey, LatestWrite, Transaction,
+        IdempotencyKey, LatestWrite, RowsRequest, Scope, Transaction,
         batch::{BatchBuilder, Header, Note},
         pages::PageToken,
     },
 };
-use cutwater_rows::{Changes, ChangesBuilder, Sign, Value};
+use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Value};
 use cutwater_topology::SourceId;
 use fastrand::Rng;
 
 use crate::{
     causes::ALONE_SOURCE,
     cluster::Cluster,
+    columns::with_defaults,
     failures::symbol,
-    history::{Edit, LogRead, Write},
+    history::{Edit, LogRead, RowsRead, Write},
     random_network::{KEY, KEYED, RELATIONS},
     scenario::{TENANTS, any_window, random_duration},
     transport::{attempt, code, retry},
@@ -74,6 +76,8 @@ impl Writer<'_> {
             seq += count;
             if self.rng.u8(..10) == 0 {
                 self.read_back().await;
+            } else if self.cluster.spec.has_feeds && self.rng.u8(..5) == 0 {
+                self.read_rows().await;
             }
         }
     }
@@ -116,12 +120,12 @@ impl Writer<'_> {
                 follows: header.follows.clone(),
                 checkpoint: header.checkpoint.clone().filter(|_| number + 1 == count),
                 continued,
-                clears: edit.clears.iter().map(|&relation| ids[relation]).collect(),
+                clears: edit.clears.iter().map(|clear| scope(clear, ids)).collect(),
                 note: self.note(continued),
                 deletes: encode(Sign::Delete, &edit.deletes, ids),
                 inserts: encode(Sign::Insert, &edit.inserts, ids),
             };
-            transaction.clears.iter().for_each(|&relation| batch.clear(relation));
+            transaction.clears.iter().for_each(|scope| batch.clear(scope.clone()));
             batch.note = transaction.note.clone();
             batch.push_transaction(&transaction.deletes, &transaction.inserts);
             let (first_sent, acknowledged) = (cluster.now(), Vec::new());
@@ -231,6 +235,31 @@ impl Writer<'_> {
         self.cluster.history().log_reads.push(LogRead { source, after, through: from.position(), bytes: read });
     }
 
+    async fn read_rows(&mut self) {
+        let (source, ids) = (self.source, self.relation_ids().await);
+        let (wanted, acknowledged) =
+            (any_scope(&mut self.rng, self.symbols, 0), self.cluster.history().position(source));
+        let (mut token, mut rows) = (None, Vec::new());
+        loop {
+            let request = RowsRequest { scope: scope(&wanted, ids), token, bytes: self.rng.usize(1..200) };
+            let page = match attempt(self.cluster, &mut self.rng, Request::Rows(source, request)).await {
+                Some(Reply::Rows(page)) => page,
+                Some(reply) => {
+                    let is_lost = token.is_some() && code(&reply) == Some(ErrorCode::LogGone);
+                    return assert!(is_lost, "a read of rows is answered with {reply:?}");
+                }
+                None => return,
+            };
+            assert!(page.position >= acknowledged, "promise 1: rows of {source:?} lack an acknowledged write");
+            rows.extend(page.rows.iter().map(|(_, row)| with_defaults(&owned(row))));
+            token = page.next;
+            if token.is_none() {
+                let read = RowsRead { source, scope: wanted, position: page.position, rows };
+                return self.cluster.history().rows_reads.push(read);
+            }
+        }
+    }
+
     /// Any rows, whether they are there or not; now and then many, or none.
     fn edit(&mut self) -> Edit {
         let (rng, mut edit) = (&mut self.rng, Edit::default());
@@ -246,13 +275,28 @@ impl Writer<'_> {
             edit.inserts.retain(|(_, row)| reckless.iter().all(|tenant| row[0] != symbol(tenant)));
         }
         if self.cluster.spec.has_feeds {
-            edit.clears = (0..RELATIONS.len()).filter(|_| rng.u8(..12) == 0).collect();
+            edit.clears = (0..RELATIONS.len()).filter(|_| rng.u8(..12) == 0).map(|it| (it, Vec::new())).collect();
+            while rng.u8(..5) == 0 {
+                edit.clears.push(any_scope(rng, self.symbols, 1));
+            }
             let by_key = edit.deletes.iter_mut().filter(|(relation, _)| *relation == KEYED && rng.u8(..3) == 0);
             by_key.for_each(|(_, row)| row.truncate(KEY.len()));
         }
         self.cluster.history().revisions.present().widen_edit(&mut edit, rng);
         edit
     }
+}
+
+/// A relation, and values for at least so many of its leading columns.
+fn any_scope(rng: &mut Rng, symbols: &[Constant], least: usize) -> (usize, Vec<Constant>) {
+    let mut leading = vec![symbol(TENANTS[rng.usize(..TENANTS.len())])];
+    leading.extend([(); 2].map(|()| symbols[rng.usize(..symbols.len())].clone()));
+    leading.truncate(rng.usize(least..=3).min(rng.usize(1..=3)));
+    (rng.usize(..RELATIONS.len()), leading)
+}
+
+fn scope((relation, leading): &(usize, Vec<Constant>), ids: [usize; 2]) -> Scope {
+    Scope { relation: ids[*relation], prefix: Row::encode(leading.iter().map(Constant::value)).into() }
 }
 
 pub(crate) fn encode(sign: Sign, rows: &[(usize, Vec<Constant>)], ids: [usize; 2]) -> Vec<(usize, Changes)> {

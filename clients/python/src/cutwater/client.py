@@ -11,7 +11,7 @@ import httpx
 from httpx_sse import EventSource, ServerSentEvent
 
 from .acknowledger import Acknowledger
-from .delivery import Origin, encode, latest_write
+from .delivery import Origin, encode, latest_write, source_rows
 from .documents import (
     Answer,
     Event,
@@ -19,6 +19,7 @@ from .documents import (
     LatestWrite,
     Page,
     Positions,
+    SourceRows,
     Stamp,
     Subscription,
     Supposed,
@@ -113,6 +114,10 @@ class Client:
         latest = latest_write(self._gateways, source, producer)
         self._latest_writes[source, producer] = (latest.seq, latest.position.history) if latest else (0, "")
         return latest
+
+    def source_rows(self, source: str, relation: str, where: Mapping[str, str | int] | None = None) -> SourceRows:
+        """The present rows of a source's relation, or those that have these values in some leading columns."""
+        return source_rows(self._gateways, source, relation, where or {})
 
     def heartbeat(self, source: str) -> None:
         """Tells a source that its writer is alive, by an empty transaction. It is then stale if it falls silent."""

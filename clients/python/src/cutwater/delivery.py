@@ -17,12 +17,15 @@ from typing import Any
 
 import httpx
 
-from .documents import LatestWrite, Position, Positions
+from .documents import LatestWrite, Position, Positions, SourceRows
 from .errors import Error, InDoubt, Refused, Unavailable
 from .gateways import Doubt, Gateways, segment
+from .parsing import parse
 
 Rows = Mapping[str, Collection[Sequence[Any]]]
 """Rows by the name of their relation. A `json` column takes whatever `json.dumps` does."""
+Clears = Sequence[str | dict[str, Any]]
+"""Names of relations, or such as `{"relation": "rule", "where": {"account": "acme"}}`."""
 TRANSACTION_BYTES = 256
 """What a waiting transaction counts for, beyond its JSON."""
 
@@ -313,10 +316,17 @@ def latest_write(
     return LatestWrite(latest["seq"], position, latest["checkpoint"], latest.get("continued", False))
 
 
+def source_rows(gateways: Gateways, source: str, relation: str, where: Mapping[str, str | int]) -> SourceRows:
+    path = f"sources/{segment(source)}/relations/{segment(relation)}"
+    document = parse(gateways.send("GET", path, params=dict(where)).text)
+    columns = tuple(column["name"] for column in document["columns"])
+    return SourceRows(columns, [tuple(row) for row in document["rows"]], _read_position(gateways, document))
+
+
 def encode(
     insert: Rows | None = None,
     delete: Rows | None = None,
-    clear: Sequence[str] = (),
+    clear: Clears = (),
     meta: Mapping[str, Any] | None = None,
     alone: bool = False,
 ) -> bytes:

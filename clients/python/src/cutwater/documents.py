@@ -198,6 +198,15 @@ class LatestWrite:
     """Whether the producer has yet to end a transaction that it sends in parts."""
 
 
+@dataclass(frozen=True)
+class SourceRows:
+    """Some rows of a source, as a write takes them."""
+
+    columns: tuple[str, ...]
+    rows: list[tuple[Any, ...]]
+    position: Position
+
+
 def read_answer(document: Any) -> Answer:
     rows = _rows(document["rows"])
     return Answer(document["cursor"], *_cut(document), rows, stale=_stale(document), behind=_behind(document))

@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from itertools import islice
 from typing import Any
 
-from .delivery import Delivery, Origin, Rows, Transaction, encode
+from .delivery import Clears, Delivery, Origin, Rows, Transaction, encode
 from .documents import Position, Positions
 from .errors import Aborted, Error, InDoubt, Refused, Unavailable, Unresolved
 from .gateways import AFTER_FORK, Gateways, pause
@@ -130,7 +130,7 @@ class Producer:
         *,
         insert: Rows | None = None,
         delete: Rows | None = None,
-        clear: Sequence[str] = (),
+        clear: Clears = (),
         follows: Positions | None = None,
         history: str | None = None,
         checkpoint: str | None = None,
@@ -141,7 +141,7 @@ class Producer:
     ) -> Receipt:
         """Queues a new transaction. It blocks only while the buffer is full, and if it raises, it has queued nothing.
 
-        The relations in `clear` are emptied first, and then the deletes apply. No cut holds it without the positions
+        What `clear` names is emptied first, and then the deletes apply. No cut holds it without the positions
         that it `follows`, and it is refused if a restore has undone one: give the `history` of those that come from
         another process. The `checkpoint` of a producer's latest transaction is kept, for `Client.latest_write`.
         A part that is `continued` keeps itself and all after it out of every cut, until this producer sends the last.
@@ -160,7 +160,7 @@ class Producer:
         *,
         insert: Rows | None = None,
         delete: Rows | None = None,
-        clear: Sequence[str] = (),
+        clear: Clears = (),
         follows: Positions | None = None,
         history: str | None = None,
         checkpoint: str | None = None,

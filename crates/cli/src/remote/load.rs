@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, fs::File, io, io::Seek, path::PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use cutwater_client::{Changes, Client, Row};
-use cutwater_feed::{ColumnType, Relation, Sink, begin_replacement};
+use cutwater_feed::{ColumnType, Relation, Sink, begin_replacement, clear_of};
 use cutwater_files::{Column, Delimiter, Header, RowReader, Syntax};
 use cutwater_rows::{Type, Value};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -30,6 +30,9 @@ pub struct Load {
     /// Make each file's relation equal to it. However large the files are, subscribers see one change
     #[arg(long, requires = "rows")]
     replace: bool,
+    /// Replace only the rows with this value in a leading column, such as those of one account. Repeat it for further columns
+    #[arg(long = "where", value_name = "COLUMN=VALUE", requires = "replace", value_parser = parse_condition)]
+    conditions: Vec<(String, String)>,
     // Lets a replacement empty a relation. Off, as a failed export leaves the same file. Give it when the relation is
     // meant to be empty. See journal/one-reader-for-files.md.
     /// Let --replace take an input without rows
@@ -59,6 +62,10 @@ struct Input<'a> {
     header: Header,
     other_columns: Vec<String>,
     relation: Relation,
+    /// What `--where` gives its leading columns.
+    leading: Row,
+    /// What its rows come to in a write.
+    bytes: u64,
 }
 
 impl Load {
@@ -77,7 +84,12 @@ impl Load {
         let inputs = self.checked_inputs(&client, source, paths)?;
         let mut sink = if self.replace {
             let replaced = Vec::from_iter(inputs.iter().map(|input| &input.relation));
-            begin_replacement(connect()?, &client, source, &replaced, bytes_of(&inputs)?)?
+            let (leading, bytes) = (inputs[0].conditions(), inputs.iter().map(|input| input.bytes).sum());
+            ensure!(
+                inputs.iter().all(|it| it.conditions() == leading),
+                "the columns of --where differ in order or type"
+            );
+            begin_replacement(connect()?, &client, source, (&replaced, &leading), bytes)?
         } else {
             Sink::open(client, source, &format!("load-{:016x}", getrandom::u64()?))?
         };
@@ -89,7 +101,7 @@ impl Load {
         let (mut changes, bar) = (Changes::default(), ProgressBar::hidden());
         for input in self.checked_inputs(client, source, paths)? {
             let (name, columns) = (&input.relation.name, input.columns());
-            changes.clear.extend(self.replace.then(|| name.clone()));
+            changes.clear.extend(self.replace.then(|| clear_of(&input.relation, &input.conditions())));
             let (mut reader, rows) = (input.reader(&columns, &bar)?, changes.insert.entry(name.clone()).or_default());
             while let Some(values) = reader.next_row()? {
                 rows.push(input.row(&values)?);
@@ -111,9 +123,11 @@ impl Load {
         let copies = Vec::from_iter(origins.map(|it| (it, matches!(it, Origin::File(_)).then(|| it.copy()))));
         let relations = Relation::list(client, source)?;
         let inputs = copies.into_iter().map(|(origin, copy)| self.open(origin, copy, &relations));
-        let inputs = inputs.collect::<Result<Vec<_>>>()?;
+        let mut inputs = inputs.collect::<Result<Vec<_>>>()?;
         let bar = progress(&inputs, "checking")?;
-        inputs.iter().try_for_each(|input| self.check(input, &bar).with_context(|| input.origin.to_string()))?;
+        for input in &mut inputs {
+            input.bytes = self.check(input, &bar).with_context(|| input.origin.to_string())?;
+        }
         Ok(inputs)
     }
 
@@ -143,17 +157,37 @@ impl Load {
             syntax,
             header,
             other_columns: self.other_column.clone(),
+            leading: self.leading(&relation)?,
             relation,
+            bytes: 0,
         })
     }
 
+    fn leading(&self, relation: &Relation) -> Result<Row> {
+        let value = |at| {
+            let column = relation.columns.get(at).filter(|column: &&cutwater_feed::Column| column.default.is_none());
+            let given =
+                column.and_then(|column| Some((column, self.conditions.iter().find(|it| it.0 == column.name)?)));
+            let (column, (_, text)) = given.with_context(|| {
+                format!("--where must name leading columns of `{}`, each once and with none left out", relation.name)
+            })?;
+            column.parse(text.as_bytes()).context("--where does not fit")
+        };
+        (0..self.conditions.len()).map(value).collect()
+    }
+
     /// Refuses an input with a bad line, or one that looks like what a failed export leaves. A replacement takes no doubtful line either.
-    fn check(&self, input: &Input, bar: &ProgressBar) -> Result<()> {
-        let (columns, mut has_rows) = (input.columns(), false);
+    /// Gives what its rows come to.
+    fn check(&self, input: &Input, bar: &ProgressBar) -> Result<u64> {
+        let (columns, mut has_rows, mut bytes) = (input.columns(), false, 0);
         let mut reader = input.reader(&columns, bar)?;
         loop {
             let Some(row) = reader.next_row()?.map(|values| input.row(&values)) else { break };
-            row.and_then(|row| input.relation.check_size(&row)).with_context(|| format!("line {}", reader.line()))?;
+            let checked = row.and_then(|row| {
+                ensure!(row.starts_with(&input.leading), "this row is not among those that --where replaces");
+                input.relation.check_size(&row).map(|()| cutwater_feed::bytes_of(&row) as u64)
+            });
+            bytes += checked.with_context(|| format!("line {}", reader.line()))?;
             has_rows = true;
         }
         if matches!(input.origin, Origin::Pipe(_)) && reader.is_within_a_line() {
@@ -170,7 +204,7 @@ impl Load {
             ensure!(!self.replace, "{warning}. While that is in doubt, nothing is replaced");
             bar.suspend(|| tell!("warning: {}: {warning}", input.origin));
         }
-        Ok(())
+        Ok(bytes)
     }
 
     fn write(&self, inputs: &[Input], sink: &mut Sink) -> Result<u64> {
@@ -191,6 +225,13 @@ impl Load {
 }
 
 impl Input<'_> {
+    /// Those of `--where`, as a write has them.
+    fn conditions(&self) -> Vec<(String, serde_json::Value)> {
+        let mut values = self.leading.clone();
+        read_json_texts(&mut values, &self.relation.json_columns());
+        self.relation.columns.iter().map(|column| column.name.clone()).zip(values).collect()
+    }
+
     /// A row as a sink takes it.
     fn row(&self, values: &[Value]) -> Result<Row> {
         let mut row = json_row(values);
@@ -226,6 +267,10 @@ fn progress(inputs: &[Input], doing: &'static str) -> Result<ProgressBar> {
 
 fn bytes_of(inputs: &[Input]) -> io::Result<u64> {
     inputs.iter().map(|input| Ok(input.copy.metadata()?.len())).sum()
+}
+
+fn parse_condition(text: &str) -> Result<(String, String), &'static str> {
+    text.split_once('=').map(|(column, value)| (column.into(), value.into())).ok_or("write it as in account=acme")
 }
 
 fn parse_delimiter(text: &str) -> Result<u8, &'static str> {

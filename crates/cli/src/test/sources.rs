@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, anyhow, ensure};
-use cutwater_api::Changes as Transaction;
+use cutwater_api::{Changes as Transaction, Clear};
 use cutwater_plan::{Column, json};
 use cutwater_rows::{Changes, Row, Sign, Type, Value};
 use cutwater_topology::{Network, Output};
@@ -23,8 +23,11 @@ impl Sources {
     /// Clears, then deletes, then inserts.
     pub fn apply(&mut self, network: &Network, source: &str, transaction: &Transaction) -> Result<()> {
         let find = |relation| SourceRelation::find(network, &format!("{source}.{relation}"));
-        for relation in &transaction.clear {
-            self.0.remove(&find(relation)?.output);
+        for clear in &transaction.clear {
+            match clear {
+                Clear::Whole(relation) => drop(self.0.remove(&find(relation)?.output)),
+                Clear::Where { relation, r#where } => self.clear_where(&find(relation)?, r#where)?,
+            }
         }
         for (sign, by_relation) in [(Sign::Delete, &transaction.delete), (Sign::Insert, &transaction.insert)] {
             for (relation, rows) in by_relation {
@@ -35,18 +38,26 @@ impl Sources {
         Ok(())
     }
 
+    fn clear_where(&mut self, relation: &SourceRelation, given: &BTreeMap<String, serde_json::Value>) -> Result<()> {
+        let (name, columns) = (&relation.relation.name, &relation.relation.columns);
+        let leading =
+            columns.get(..given.len()).filter(|_| relation.arity.default_of(given.len().max(1) - 1).is_none());
+        let values =
+            leading.and_then(|it| it.iter().map(|column| given.get(&column.name).cloned()).collect::<Option<Vec<_>>>());
+        let values = values
+            .filter(|it| !it.is_empty())
+            .ok_or_else(|| anyhow!("`where` must name leading columns of `{name}`"))?;
+        let prefix = encode_for(relation, &columns[..given.len()], &values, |_| false)?;
+        self.0.entry(relation.output).or_default().retain(|_, row| !row.starts_with(&prefix));
+        Ok(())
+    }
+
     /// Inserts or deletes a row. Outside the key of a deleted row, null matches any value.
     pub fn change(&mut self, relation: &SourceRelation, sign: Sign, row: &cutwater_api::Row) -> Result<()> {
         let may_be_null = |column| sign == Sign::Delete && relation.key.is_some_and(|key| !key.contains(&column));
         let columns = &relation.relation.columns;
         let given = if relation.arity.default_of(row.len()).is_some() { &columns[..row.len()] } else { columns };
-        let mut row = row.clone();
-        for (column, value) in row.iter_mut().enumerate() {
-            if relation.relation.json_columns.contains(&column) && !(value.is_null() && may_be_null(column)) {
-                *value = json::canonical(value.to_string().as_bytes())?.into();
-            }
-        }
-        let row = encode(&relation.relation.name, given, &row, may_be_null)?;
+        let row = encode_for(relation, given, row, may_be_null)?;
         self.change_encoded(relation, sign, Row::from_bytes(&row));
         Ok(())
     }
@@ -65,6 +76,22 @@ impl Sources {
             Sign::Delete => {}
         }
     }
+}
+
+/// As [`encode`], for some leading columns of a source's relation, which may hold JSON.
+fn encode_for(
+    relation: &SourceRelation,
+    columns: &[Column],
+    row: &cutwater_api::Row,
+    may_be_null: impl Fn(usize) -> bool,
+) -> Result<Vec<u8>> {
+    let mut row = row.clone();
+    for (column, value) in row.iter_mut().enumerate() {
+        if relation.relation.json_columns.contains(&column) && !(value.is_null() && may_be_null(column)) {
+            *value = json::canonical(value.to_string().as_bytes())?.into();
+        }
+    }
+    encode(&relation.relation.name, columns, &row, may_be_null)
 }
 
 /// The bytes of a row, if it fits these columns.

@@ -25,8 +25,10 @@ pub(super) fn check(parts: &Parts) -> Result<(), Refusal> {
     let method = if parts.method == Method::HEAD { "get".to_owned() } else { parts.method.as_str().to_lowercase() };
     let described = DOCUMENT["paths"][path][&method]["parameters"].as_array().into_iter().flatten();
     let known = described.filter(|parameter| parameter["in"] == "query");
+    // Such an object's members are the parameters, and its handler checks their names.
+    let object = known.clone().find(|parameter| parameter["schema"]["type"] == "object");
     for (name, values) in by_name(&parts.uri) {
-        let why = match known.clone().find(|parameter| parameter["name"] == *name) {
+        let why = match known.clone().find(|parameter| parameter["name"] == *name).or(object) {
             Some(parameter) if values.len() == 1 || parameter["schema"]["type"] == "array" => continue,
             Some(_) => format!("the parameter `{name}` is given more than once"),
             None => {

@@ -234,6 +234,9 @@ impl Gateway {
             Request::Read { source, from, limit, bytes } => {
                 shared.call(io, request_id, Purpose::Source, log::Request::Read { source, from, limit, bytes });
             }
+            Request::Rows(source, rows) => {
+                shared.call(io, request_id, Purpose::Source, log::Request::Rows(source, rows))
+            }
             Request::LatestWrite { source, producer } => {
                 shared.call(io, request_id, Purpose::Source, log::Request::LatestWrite { source, producer });
             }

@@ -59,6 +59,8 @@ pub enum Request {
     Hold(SourceId),
     /// Counts a source's rows: [`Reply::RowCounts`].
     CountRows(SourceId),
+    /// Reads some of them: [`Reply::Rows`].
+    Rows(SourceId, cutwater_protocol::log::RowsRequest),
     /// Asks where a producer left off: [`Reply::LatestWrite`].
     LatestWrite {
         /// The source.
@@ -321,6 +323,8 @@ pub enum Reply {
     Hold(Hold),
     /// The index of each relation that has rows, and how many.
     RowCounts(BTreeMap<usize, u64>),
+    /// A page of a source's rows.
+    Rows(cutwater_protocol::log::RowsPage),
     /// Some of a source's log.
     Page(Page),
     /// The version of a query's name.

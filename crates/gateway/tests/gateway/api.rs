@@ -228,7 +228,8 @@ fn every_bad_request_gets_its_problem() {
 fn every_operation_refuses_a_parameter_that_it_does_not_have_and_a_repeated_one() {
     for (path, item) in DOCUMENT["paths"].as_object().unwrap() {
         let subject = if path.starts_with("/v1/sources") { "source:north" } else { "operator" };
-        let path = path.replace("{source}", "north").replace(['{', '}'], "");
+        let path =
+            path.replace("{source}", "north").replace("relations/{relation}", "relations/item").replace(['{', '}'], "");
         for (method, operation) in item.as_object().unwrap() {
             let refused_for = |parameters: &str, reason: &str| {
                 let line = format!("{} {path}?{parameters}", method.to_uppercase());

@@ -13,9 +13,11 @@
 
 mod index;
 mod loading;
+mod prefixes;
 mod repair;
 mod segment;
 mod segments;
+mod selection;
 #[cfg(test)]
 mod tests;
 
@@ -29,13 +31,16 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::{
     index::Index,
+    prefixes::Prefixes,
     segment::{SEGMENT_BYTES, records},
     segments::{RowId, Segments},
 };
 pub(crate) use self::{
     loading::Loader,
+    prefixes::ROWS_INDEXED_AT_ONCE,
     repair::{Fate, Hidden, Suspects},
     segment::{SavedSegment, Segment},
+    selection::Selection,
 };
 use crate::storage::LogFiles;
 
@@ -48,6 +53,8 @@ const SLACK_BYTES: u64 = kib(256) as u64;
 /// Each start begins a segment. Those below this size are joined once there are more than so many.
 const SMALL_SEGMENT_BYTES: usize = SEGMENT_BYTES / 32;
 const SMALL_SEGMENTS: usize = 3;
+/// So many runs are indexed at a time, in a few milliseconds.
+const INDEXED_RUNS: usize = if cutwater_runtime::IS_CRAMPED { 1 } else { 4 };
 /// So many lookups have their cache misses together.
 const LOOKUP_BATCH: usize = 64;
 
@@ -103,6 +110,7 @@ pub(crate) struct Heap {
     tables: BTreeMap<TableId, Table>,
     segments: Segments,
     digest: u64,
+    prefixes: Option<Prefixes>,
     /// The segments that are being emptied, the last first, each with its next block.
     cleaning: Vec<(usize, usize)>,
     /// Whether the last attempt to write found no room.
@@ -196,26 +204,29 @@ impl Heap {
             let goes = if sign == Sign::Insert { old != row } else { key.is_none() || matches(old) };
             goes.then(|| {
                 changed(Sign::Delete, old);
-                (id.digest(old), record.len())
+                (id.digest(old), record.len(), self.prefixes.as_ref().map_or(0, |prefixes| prefixes.hash(old)))
             })
         })?;
         let Table { index, rows, .. } = table;
         let gone = match found {
             None => None,
             Some((_, None)) => return Ok(()),
-            Some((old, Some((digest, bytes)))) => {
+            Some((old, Some((digest, bytes, leading)))) => {
+                self.prefixes.iter_mut().for_each(|prefixes| prefixes.remove(id, leading, old));
                 (self.digest, *rows) = (self.digest.wrapping_sub(digest), *rows - 1);
                 self.segments.remove(old, bytes);
                 Some(old)
             }
         };
-        match (sign, gone) {
-            (Sign::Delete, None) => {}
-            (Sign::Delete, Some(old)) => index.remove(hash, old),
-            (Sign::Insert, None) => index.insert(hash, self.segments.append(id, row)),
-            (Sign::Insert, Some(old)) => index.replace(hash, old, self.segments.append(id, row)),
+        let new = (sign == Sign::Insert).then(|| self.segments.append(id, row));
+        match (gone, new) {
+            (None, None) => {}
+            (Some(old), None) => index.remove(hash, old),
+            (None, Some(new)) => index.insert(hash, new),
+            (Some(old), Some(new)) => index.replace(hash, old, new),
         }
-        if sign == Sign::Insert {
+        if let Some(new) = new {
+            self.prefixes.iter_mut().for_each(|prefixes| prefixes.insert(id, row, new));
             (self.digest, *rows) = (self.digest.wrapping_add(id.digest(row)), *rows + 1);
             changed(Sign::Insert, row);
         }
@@ -225,6 +236,7 @@ impl Heap {
     /// Deletes all rows of a relation, and shows each to `gone`.
     pub(crate) fn clear(&mut self, relation: usize, mut gone: impl FnMut(Row<'_>)) -> io::Result<()> {
         for (table, Table { index, .. }) in self.tables.extract_if(.., |table, _| table.relation() == relation) {
+            self.prefixes.iter_mut().for_each(|prefixes| prefixes.remove_table(table));
             for id in index.into_ids() {
                 let record = self.segments.read(id)?;
                 let (row, bytes) = (row_in(record), record.len());
@@ -290,7 +302,8 @@ impl Heap {
 
     /// Whether [`Heap::tidy`] has something to do.
     pub(crate) fn is_untidy(&self) -> bool {
-        self.files.is_some() && (self.segments.appended_bytes >= RUN_BYTES || self.is_cleaning())
+        let is_indexing = self.prefixes.as_ref().is_some_and(|prefixes| !prefixes.is_whole());
+        self.files.is_some() && (self.segments.appended_bytes >= RUN_BYTES || self.is_cleaning() || is_indexing)
     }
 
     /// Whether it has too many dead rows, and the room to do something about it.
@@ -299,9 +312,12 @@ impl Heap {
         !self.lacks_room && (is_sparse || !self.cleaning.is_empty())
     }
 
-    /// Cleans and writes a little, and enough to keep up with entries of so many bytes. This may wait for the disk.
+    /// Indexes, cleans and writes a little, and enough to keep up with entries of so many bytes. This may wait for the disk.
     pub(crate) fn tidy(&mut self, applied_bytes: usize) -> io::Result<()> {
         self.forget_reads();
+        if let Some(prefixes) = &mut self.prefixes {
+            prefixes.extend(&self.segments, INDEXED_RUNS)?;
+        }
         for _ in 0..=4 * applied_bytes / RUN_BYTES {
             if self.files.is_some() && self.is_cleaning() {
                 self.clean()?;
@@ -378,7 +394,12 @@ impl Heap {
         for ((table_id, row, record), &place) in records(&run.records).zip(&run.places) {
             let table = self.tables.get_mut(&table_id).expect("the table of a live row");
             let (hash, old) = (table.hash(row), RowId::new(number, place));
-            table.index.replace(hash, old, self.segments.append(table_id, row));
+            let new = self.segments.append(table_id, row);
+            table.index.replace(hash, old, new);
+            if let Some(prefixes) = &mut self.prefixes {
+                prefixes.remove(table_id, prefixes.hash(row), old);
+                prefixes.insert(table_id, row, new);
+            }
             self.segments.remove(old, record.len());
         }
         match run.next {

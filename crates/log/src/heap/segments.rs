@@ -77,6 +77,15 @@ impl Segments {
         self.all[number].as_ref().expect("a segment that is in use")
     }
 
+    pub(super) fn find(&self, number: usize) -> Option<&Arc<Segment>> {
+        self.all.get(number)?.as_ref()
+    }
+
+    /// The same segments as they are now, only to be read.
+    pub(super) fn frozen(&self) -> Segments {
+        Segments { all: self.all.clone(), ..Segments::default() }
+    }
+
     /// Takes a segment, and gives its number.
     pub(super) fn add(&mut self, segment: Segment) -> usize {
         let number = self.all.iter().position(Option::is_none).unwrap_or(self.all.len());

@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use cutwater_protocol::{Cut, EntryId, Epoch};
+use cutwater_protocol::{Cut, EntryId, Epoch, log::Scope};
 use cutwater_rows::{Row, Sign, Value};
 use cutwater_runtime::{Disk, Instant, simulated::SimulatedDisk};
 use cutwater_topology::{FORMAT, Publisher, SourceId};
@@ -124,6 +124,27 @@ impl Replica {
         Ok(())
     }
 
+    /// Reads a scope a page at a time while the rows change, and then clears it.
+    fn read_and_clear(&mut self, relation: usize) -> io::Result<()> {
+        let leading = [Value::Number(self.rng.i64(0..10)), Value::Symbol(b"aaa")];
+        let scope = Scope { relation, prefix: Row::encode(leading.into_iter().take(self.rng.usize(..3))).into() };
+        let is_in = |key: &(usize, Vec<u8>), row: &Vec<u8>| key.0 == relation && row.starts_with(&scope.prefix);
+        let mut unread =
+            BTreeSet::from_iter(self.model.iter().filter(|(key, row)| is_in(key, row)).map(|it| it.1.clone()));
+        let mut selection = self.state.heap_mut().unwrap().select(scope.clone())?;
+        while !selection.is_done() {
+            self.change(20)?;
+            let bytes = if scope.is_whole() { 50_000 } else { 10 };
+            selection.next_page(bytes)?.for_each(|_, row| assert!(unread.remove(row.as_bytes())));
+        }
+        let mut gone = BTreeSet::new();
+        self.state.heap_mut().unwrap().clear_scope(&scope, |row| assert!(gone.insert(row.as_bytes().to_vec())))?;
+        assert!(
+            unread.is_empty() && gone == self.model.extract_if(.., |key, row| is_in(key, row)).map(|it| it.1).collect()
+        );
+        Ok(())
+    }
+
     fn checkpoint(&mut self) -> io::Result<()> {
         self.state.head.end = EntryId { term: 1, index: self.saved.len() as u64 };
         self.saved.push(self.model.clone());
@@ -174,6 +195,11 @@ impl Replica {
                 let next = self.store.checkpoints().last().map(|it| it.open().map(|file| (file, it.head.end.index)));
                 let Some((pinned, index)) = std::mem::replace(&mut self.pin, next.transpose()?) else { return Ok(()) };
                 assert_has(&pinned.read(Some(Heap::default()))?.state, &self.saved[index as usize])
+            }
+            12 => self.read_and_clear(count % 3),
+            13 => {
+                self.state.heap_mut().unwrap().begin_indexing();
+                self.change(count)
             }
             _ => self.change(count),
         }

@@ -31,7 +31,7 @@ pub(crate) use fence::fence_entry;
 pub(crate) use marks::mark_entry;
 pub(crate) use relations::declaration;
 use serde::{Deserialize, Serialize};
-pub(crate) use source::{Holders, Source};
+pub(crate) use source::{Holders, INDEXING_ENTRY, Source};
 
 use self::slices::Part;
 use crate::{

@@ -18,7 +18,7 @@ use std::{
 use cutwater_protocol::{
     Mark, Position, Stop,
     log::{
-        LatestWrite, Overload, Reply,
+        LatestWrite, Overload, Reply, Scope,
         batch::{Change, Header, Lists, Preamble},
     },
 };
@@ -34,6 +34,8 @@ use super::{
 };
 use crate::{heap::Heap, storage::unreadable};
 
+/// What a leader proposes in place of a write whose scoped clear would hold up the log. It has every replica begin the index for that.
+pub(crate) const INDEXING_ENTRY: &[u8] = &[7];
 /// About what a producer takes of a snapshot, less its checkpoint.
 const PRODUCER_BYTES: u64 = 40;
 
@@ -148,6 +150,10 @@ impl Source {
             self.fence.raise(stamp);
             return Ok(Reply::Done);
         }
+        if entry == INDEXING_ENTRY {
+            self.heap.begin_indexing();
+            return Ok(Reply::Overloaded(Overload::Indexing));
+        }
         if let [relations::TAG, table @ ..] = entry {
             let table = RelationTable::decode(table);
             return Ok(self.declare(table.unwrap_or_else(|why| panic!("{}", unreadable("an entry of a log", why)))));
@@ -219,7 +225,7 @@ impl Source {
 
     /// Tells the heap which rows an entry will change.
     pub(super) fn announce(&mut self, entry: &[u8]) {
-        if !matches!(entry, [] | [marks::TAG | relations::TAG | fence::TAG, ..])
+        if !matches!(entry, [] | [marks::TAG | relations::TAG | fence::TAG, ..] | INDEXING_ENTRY)
             && let Ok(batch) = Preamble::decode(entry)
         {
             batch.for_each_change(entry, |_, Change { relation, row, .. }| {
@@ -245,7 +251,7 @@ impl Source {
                 effects.mark_stable(before.ordinal());
                 effects.in_memory.begin_entry(head.ordinal());
             }
-            while let Some(&(_, cleared)) = clears.next_if(|&&(by, _)| by == number) {
+            while let Some((_, cleared)) = clears.next_if(|&&(by, _)| by == number) {
                 self.clear(cleared, effects)?;
             }
             self.apply_lists(batch, lists, effects)?;
@@ -286,9 +292,9 @@ impl Source {
         outcome
     }
 
-    fn clear(&mut self, relation: usize, effects: &mut Effects) -> io::Result<()> {
-        self.heap.clear(relation, |row| {
-            effects.push(relation, Sign::Delete, row);
+    fn clear(&mut self, scope: &Scope, effects: &mut Effects) -> io::Result<()> {
+        self.heap.clear_scope(scope, |row| {
+            effects.push(scope.relation, Sign::Delete, row);
             effects.spill_if_large();
         })
     }

@@ -2,7 +2,10 @@
 
 use std::mem;
 
-use cutwater_protocol::log::batch::{Change, Note, Preamble};
+use cutwater_protocol::log::{
+    Scope,
+    batch::{Change, Note, Preamble},
+};
 use cutwater_rows::Sign;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -17,9 +20,9 @@ pub(super) fn digest(batch: &Preamble, entry: &[u8], is_meta_unordered: bool) ->
         sum = sum.wrapping_add(xxh3_64_with_seed(b"continued", u64::MAX - 1));
     }
     sum = sum.wrapping_add(batch.instance.map_or(0, u64::from));
-    for &(number, relation) in &batch.clears {
-        let clear = ((number as u64) << 32) + relation as u64;
-        sum = sum.wrapping_add(xxh3_64_with_seed(&clear.to_le_bytes(), u64::MAX - 2));
+    for (number, Scope { relation, prefix }) in &batch.clears {
+        let clear = ((*number as u64) << 32) + *relation as u64;
+        sum = sum.wrapping_add(xxh3_64_with_seed(&[&clear.to_le_bytes()[..], prefix].concat(), u64::MAX - 2));
     }
     if batch.has_notes {
         for (number, (Note { alone, meta }, _)) in batch.transactions(entry).enumerate() {

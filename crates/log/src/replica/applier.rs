@@ -8,7 +8,11 @@ use cutwater_protocol::{Cut, Epoch, Stop, log::Reply};
 use cutwater_rows::{Changes, STREAM_CHUNK_BYTES};
 use cutwater_stream::{Delta, Draft, FirstSnapshot, Payload};
 
-use super::{boundaries::CutBoundary, comparison::Fingerprint};
+use super::{
+    boundaries::CutBoundary,
+    comparison::Fingerprint,
+    row_reads::{ReadPage, RowRead},
+};
 use crate::{
     heap::Heap,
     machine::{Effects, Head, Pieces, State, StateMachine, Taken},
@@ -38,6 +42,8 @@ pub(super) struct Task {
     pub(super) publication: Option<Publication>,
     /// Whether to freeze the first state that is stable.
     pub(super) freezes: bool,
+    /// These are made before the entries are applied.
+    pub(super) reads: Vec<RowRead>,
 }
 
 pub(super) struct Publication {
@@ -67,6 +73,7 @@ pub(super) struct Outcome {
     pub(super) blocks: Vec<CompressedRange>,
     /// If a state was to be frozen and one was stable: that, unless there was no room.
     pub(super) frozen: Option<Option<Image>>,
+    pub(super) pages: Vec<ReadPage>,
 }
 
 impl Applier {
@@ -90,7 +97,8 @@ impl Applier {
     }
 
     pub(super) fn execute(&mut self, mut task: Task) -> io::Result<Outcome> {
-        let mut outcome = Outcome::default();
+        let pages = task.reads.drain(..).map(|read| read.execute(&mut self.state)).collect::<io::Result<_>>()?;
+        let mut outcome = Outcome { pages, ..Outcome::default() };
         let mut freeze = |state: &mut State| {
             if task.freezes && outcome.frozen.is_none() && state.is_stable() {
                 outcome.frozen = Some(state.freeze()?);
@@ -221,7 +229,8 @@ mod tests {
             let (range, before) =
                 (deletes.clone().between(applier.state.head.end.index, u64::MAX), applier.state.rows());
             let publication = Some(Publication { snapshot: None, boundaries });
-            let outcome = applier.execute(Task { range, resume: applier.published, publication, freezes: false });
+            let (resume, reads) = (applier.published, Vec::new());
+            let outcome = applier.execute(Task { range, resume, publication, freezes: false, reads });
             deltas.extend(outcome.unwrap().deltas);
             assert!((1..=16).contains(&(before - applier.state.rows())));
         }

@@ -25,6 +25,7 @@ mod replay;
 mod replayed_log;
 mod requests;
 mod reserve;
+mod row_reads;
 mod spans;
 mod stops;
 mod throttle;
@@ -63,8 +64,8 @@ use self::{
 };
 use crate::{
     consensus::Group,
-    heap::Heap,
-    machine::{Head, State, StateMachine, declaration, encode_entry, fence_entry},
+    heap::{Heap, ROWS_INDEXED_AT_ONCE},
+    machine::{Head, INDEXING_ENTRY, State, StateMachine, declaration, encode_entry, fence_entry},
     storage::Loaded,
 };
 
@@ -97,6 +98,9 @@ pub(crate) struct Replica {
     pub(crate) stops: Stops,
     /// How many rows the source had as of the last task.
     rows: u64,
+    /// Whether those were indexed by their leading columns.
+    is_indexed: bool,
+    row_reads: row_reads::RowReads,
     sizes: Sizes,
     requests: Requests,
     lookahead: Option<Lookahead>,
@@ -136,6 +140,8 @@ impl Replica {
             holds: Holds::default(),
             stops: Stops::default(),
             rows: 0,
+            is_indexed: false,
+            row_reads: Default::default(),
             sizes: Sizes::default(),
             requests: Requests::default(),
             lookahead: None,
@@ -275,6 +281,11 @@ impl Replica {
         latest: Option<&CutVector>,
     ) {
         match request {
+            Request::Write { batch, .. }
+                if batch.has_scoped_clear() && !self.is_indexed && self.rows > ROWS_INDEXED_AT_ONCE =>
+            {
+                self.requests.command(io, reply_to, INDEXING_ENTRY.into())
+            }
             Request::Write { batch, .. } => {
                 // A retry adds nothing to what has to be evaluated.
                 let not_before = if self.has_used_seq(&batch, batch.count() - 1) {
@@ -381,6 +392,7 @@ impl Replica {
         }
         self.answer_reads(io)?;
         self.exports.expire(io);
+        self.row_reads.expire(io);
         if self.idle_at == Some(self.group.committed()) || self.is_replaying() && !may_replay {
             return Ok(false);
         }
@@ -426,7 +438,7 @@ impl Replica {
         self.stops.has_heartbeats = state.has_heartbeats();
         (self.holds, self.housekeeping.wants_image, self.housekeeping.image) = Default::default();
         state.table().into_iter().for_each(|table| _ = self.requests.declared.update(table));
-        self.rows = state.rows();
+        (self.rows, self.is_indexed) = (state.rows(), false);
         self.comparison.start_from(Some(&state));
         (self.sizes.rows, self.sizes.effects) = (state.row_bytes(), 0);
         let applier = Box::new(Applier::new(state, self.group.store().files.clone()));
@@ -505,6 +517,7 @@ impl Replica {
         let freezes = self.housekeeping.wants_image && (applier.state.is_stable() || !range.entries.is_empty());
         let clears = self.is_source() && range.entries.iter().any(|entry| batch::is_clearing(&entry.data));
         let weight = match &publication {
+            _ if self.row_reads.are_waiting() => usize::MAX,
             _ if freezes || clears || self.is_within_cut || applier.state.heap().is_some_and(Heap::is_untidy) => {
                 usize::MAX
             }
@@ -517,7 +530,10 @@ impl Replica {
             Some(Publication { snapshot: Some(_), .. }) => usize::MAX,
         };
         let sliced = if range.entries.is_empty() { 0 } else { applier.state.partial_entry.len() };
-        Ok(Some((Task { range, resume, publication, freezes }, weight.saturating_add(sliced))))
+        Ok(Some((
+            Task { range, resume, publication, freezes, reads: self.row_reads.take() },
+            weight.saturating_add(sliced),
+        )))
     }
 
     /// Answers the requests that a task has applied, and adds its cuts to the stream.
@@ -535,9 +551,10 @@ impl Replica {
                 self.requests.check_follows(io, None);
             }
             self.stops.has_heartbeats = applier.state.has_heartbeats();
-            self.rows = applier.state.rows();
+            (self.rows, self.is_indexed) = (applier.state.rows(), applier.state.heap().is_some_and(Heap::is_indexed));
             (self.sizes.rows, self.sizes.effects) = (applier.state.row_bytes(), applier.effects.size());
         }
+        outcome.pages.into_iter().for_each(|page| self.row_reads.answer(io, page));
         let disk = io.disk();
         if let Some(image) = outcome.frozen {
             if image.is_none() {
@@ -606,6 +623,7 @@ impl Replica {
                 (
                     Request::Read { .. }
                     | Request::Span(_)
+                    | Request::Rows(..)
                     | Request::List { .. }
                     | Request::Scan { .. }
                     | Request::ScanDeleted { .. }
@@ -623,6 +641,11 @@ impl Replica {
                 }
                 (Request::Reach { mark, .. }, Some(StateMachine::Source(source))) => {
                     Reply::Reach(source.reach(mark, self.head().position))
+                }
+                (Request::Rows(_, request), _) => {
+                    self.row_reads.push(io, reply_to, request);
+                    self.idle_at = None;
+                    continue;
                 }
                 (Request::CheckFence(_), _) => Reply::Done,
                 (Request::CountRows(_), Some(StateMachine::Source(source))) => {

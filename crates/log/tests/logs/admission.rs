@@ -254,7 +254,7 @@ fn fill_and_clear(cluster: &mut Cluster, source: SourceId, after_step: impl Fn(&
         assert_eq!(cluster.world.fatal_errors(), []);
     }
     assert!(pages >= 8, "only {pages} pages were taken");
-    let clear = Transaction { clears: vec![1], ..cluster.transaction() };
+    let clear = Transaction { clears: vec![1.into()], ..cluster.transaction() };
     assert!(matches!(write(cluster, source, clear), Reply::Written(..)));
     for _ in 0..120 {
         cluster.world.run_for(SECOND / 4);

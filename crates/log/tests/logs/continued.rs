@@ -149,7 +149,7 @@ fn a_very_large_transaction_is_published_as_its_net_change() {
             seq += 1;
             let (idempotency_key, continued) = (idempotency_key("loader", seq), !part.contains(&(numbers.end - 1)));
             let mut transaction = Transaction { idempotency_key, continued, ..cluster.transaction() };
-            transaction.clears.extend(part.contains(&numbers.start).then_some(1));
+            transaction.clears.extend(part.contains(&numbers.start).then(|| 1.into()));
             transaction.inserts.extend(part.iter().map(|&number| (1, padding(number, 100_000))));
             assert!(matches!(
                 cluster.ask(Request::Write { source: SOURCE, batch: transaction.into() }),

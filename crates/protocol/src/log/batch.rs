@@ -33,7 +33,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use crate::{
     Position,
-    log::{IdempotencyKey, Transaction},
+    log::{IdempotencyKey, Scope, Transaction},
 };
 
 /// So many of a source's transactions may wait for cuts of their own. They take about half a minute to get them.
@@ -104,6 +104,8 @@ enum Attribute {
     Heartbeat,
     /// From format 11 on.
     Catalog(CatalogStamp),
+    /// From format 12 on: the clears that are of no whole relation.
+    ScopedClears(Vec<(usize, Scope)>),
 }
 
 /// Whether an entry of a source's log clears a relation.
@@ -118,8 +120,8 @@ pub struct Preamble {
     pub header: Header,
     /// How many transactions there are: at least one.
     pub count: usize,
-    /// The number of a transaction, and a relation that it empties before its deletes and inserts. In order.
-    pub clears: Box<[(usize, usize)]>,
+    /// The number of a transaction, and what it empties before its deletes and inserts. In order.
+    pub clears: Box<[(usize, Scope)]>,
     /// The key's columns, for each relation with a key that the batch changes. So a replay needs no network file.
     pub keys: BTreeMap<usize, Vec<usize>>,
     /// Whether it applies only if its first `seq` directly follows its producer's latest. This is not read back.
@@ -160,14 +162,17 @@ impl Preamble {
     }
 
     fn from_attributes(attributes: Vec<Attribute>) -> Preamble {
-        let mut preamble = Preamble::default();
+        let (mut preamble, mut clears) = (Preamble::default(), Vec::new());
         for attribute in attributes {
             match attribute {
                 Attribute::IdempotencyKey(key) => preamble.header.idempotency_key = Some(key),
                 Attribute::Follows(follows) => preamble.header.follows = follows,
                 Attribute::Checkpoint(checkpoint) => preamble.header.checkpoint = Some(checkpoint),
                 Attribute::Continued => preamble.header.continued = true,
-                Attribute::Clears(clears) => preamble.clears = clears.into(),
+                Attribute::Clears(whole) => {
+                    clears.extend(whole.into_iter().map(|(by, relation)| (by, relation.into())))
+                }
+                Attribute::ScopedClears(scoped) => clears.extend(scoped),
                 Attribute::Keys(keys) => preamble.keys = keys,
                 Attribute::Consecutive => preamble.is_consecutive = true,
                 Attribute::Releases => preamble.is_release = true,
@@ -180,7 +185,8 @@ impl Preamble {
                 Attribute::IfPosition(position) => preamble.if_position = Some(position),
             }
         }
-        preamble
+        clears.sort_by_key(|&(by, _)| by);
+        Preamble { clears: clears.into(), ..preamble }
     }
 
     /// All of an entry that comes before the ends.
@@ -188,12 +194,14 @@ impl Preamble {
         let Preamble { header, count, clears, keys, is_consecutive, is_release, instance, pipelined, .. } = self;
         let mut front = vec![if clears.is_empty() { TAG } else { CLEARING_TAG }];
         let Header { idempotency_key, follows, checkpoint, continued } = header;
+        let (whole, scoped): (Vec<_>, Vec<_>) = clears.into_iter().partition(|(_, scope)| scope.is_whole());
+        let whole = Vec::from_iter(whole.into_iter().map(|(by, scope)| (by, scope.relation)));
         let attributes = [
             idempotency_key.map(Attribute::IdempotencyKey),
             (!follows.is_empty()).then_some(Attribute::Follows(follows)),
             checkpoint.map(Attribute::Checkpoint),
             continued.then_some(Attribute::Continued),
-            (!clears.is_empty()).then_some(Attribute::Clears(clears.into())),
+            (!whole.is_empty()).then_some(Attribute::Clears(whole)),
             (!keys.is_empty()).then_some(Attribute::Keys(keys)),
             is_consecutive.then_some(Attribute::Consecutive),
             is_release.then_some(Attribute::Releases),
@@ -204,15 +212,16 @@ impl Preamble {
             self.if_position.map(Attribute::IfPosition),
             self.is_heartbeat.then_some(Attribute::Heartbeat),
             self.catalog.map(Attribute::Catalog),
+            (!scoped.is_empty()).then_some(Attribute::ScopedClears(scoped)),
         ];
         put(&mut front, &(Vec::from_iter(attributes.into_iter().flatten()), count));
         front
     }
 
-    /// The relations that the transaction with this number clears.
-    pub fn cleared_by(&self, number: usize) -> Vec<usize> {
+    /// What the transaction with this number clears.
+    pub fn cleared_by(&self, number: usize) -> Vec<Scope> {
         let rest = &self.clears[self.clears.partition_point(|&(by, _)| by < number)..];
-        rest.iter().take_while(|&&(by, _)| by == number).map(|&(_, relation)| relation).collect()
+        rest.iter().take_while(|&&(by, _)| by == number).map(|(_, scope)| scope.clone()).collect()
     }
 
     /// Where the transaction with this number lies in an entry of this size, some of whose bytes are fetched with `read`.
@@ -371,6 +380,11 @@ impl Batch {
         self.preamble.has_notes && self.preamble.transactions(&self.entry).any(|(note, _)| note.alone)
     }
 
+    /// Whether it clears only some of a relation.
+    pub fn has_scoped_clear(&self) -> bool {
+        self.preamble.clears.iter().any(|(_, scope)| !scope.is_whole())
+    }
+
     /// See [`Preamble::if_position`].
     pub fn if_position(&self) -> Option<Position> {
         self.preamble.if_position
@@ -442,7 +456,7 @@ impl From<Transaction> for Batch {
         let Transaction { idempotency_key, follows, checkpoint, continued, clears, note, deletes, inserts } =
             transaction;
         let mut batch = BatchBuilder { note, ..BatchBuilder::default() };
-        clears.into_iter().for_each(|relation| batch.clear(relation));
+        clears.into_iter().for_each(|scope| batch.clear(scope));
         batch.push_transaction(&deletes, &inserts);
         batch.finish(Header { idempotency_key, follows, checkpoint, continued })
     }
@@ -466,7 +480,7 @@ impl<'de> Deserialize<'de> for Batch {
 pub struct BatchBuilder {
     ends: Vec<u8>,
     transactions: Vec<u8>,
-    clears: Vec<(usize, usize)>,
+    clears: Vec<(usize, Scope)>,
     keys: BTreeMap<usize, Vec<usize>>,
     is_consecutive: bool,
     instance: Option<NonZeroU64>,
@@ -494,9 +508,9 @@ struct List {
 }
 
 impl BatchBuilder {
-    /// Has the open transaction empty a relation, before its deletes and inserts.
-    pub fn clear(&mut self, relation: usize) {
-        self.clears.push((self.count(), relation));
+    /// Has the open transaction empty a relation or some of one, before its deletes and inserts.
+    pub fn clear(&mut self, scope: impl Into<Scope>) {
+        self.clears.push((self.count(), scope.into()));
     }
 
     /// How many times its transactions clear a relation.

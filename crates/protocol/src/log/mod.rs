@@ -8,6 +8,7 @@ pub mod batch;
 pub mod envelope;
 pub mod pages;
 mod registry;
+mod scope;
 mod status;
 pub mod subscriptions;
 mod transaction;
@@ -18,7 +19,7 @@ use bytes::Bytes;
 use cutwater_topology::{CatalogStamp, Publisher, QuotaExceeded, RelationTable, SourceId};
 use serde::{Deserialize, Serialize};
 
-pub use self::{registry::*, status::*, transaction::*};
+pub use self::{registry::*, scope::*, status::*, transaction::*};
 use crate::{
     Cut, Epoch, Lineage, Mark, Position, QueryId,
     catalog::{BrokenQueries, StoredCatalog},
@@ -164,6 +165,8 @@ pub enum Request {
     Fence(SourceId, CatalogStamp),
     /// Asks only whether the sender's catalog passes a source's fence, with every fence that was answered before: [`Reply::Done`].
     CheckFence(SourceId),
+    /// Reads some of a source's rows, with every write that was answered before: [`Reply::Rows`] or [`Reply::Gone`].
+    Rows(SourceId, RowsRequest),
 }
 
 impl Request {
@@ -179,6 +182,7 @@ impl Request {
             | Request::CountRows(source)
             | Request::Fence(source, _)
             | Request::CheckFence(source)
+            | Request::Rows(source, _)
             | Request::Hold(source) => Publisher::Source(*source),
             Request::Change(_)
             | Request::BeginSaving { .. }
@@ -327,6 +331,8 @@ pub enum Reply {
     Replaced(QueryId),
     /// Nothing changed: a subscription would have had the query of this name, which has parameters.
     HasParameters(String),
+    /// A page of a source's rows.
+    Rows(RowsPage),
 }
 
 /// The first bytes of an answer.
@@ -402,6 +408,8 @@ pub enum Overload {
     /// The gateway's catalog is earlier than the log requires: a source by its [fence](Request::Fence), and the others by the
     /// latest revision or revocation.
     Fenced,
+    /// The source has yet to index its rows by their leading columns, for which no other write waits.
+    Indexing,
 }
 
 impl std::fmt::Display for Overload {
@@ -414,6 +422,7 @@ impl std::fmt::Display for Overload {
             Overload::Held => "the producers that hold this source (its `held_by`) must first end their transactions",
             Overload::OutOfTurn => "the write before this one in its `pipeline` has not come",
             Overload::Backlog => "transactions that are `alone` come faster than they can be given cuts",
+            Overload::Indexing => "the source is indexing its rows, for its first `clear` with `where`",
             Overload::Fenced => "this gateway has yet to get a new revision or revocation",
             Overload::Undeclared => "the source's log has not declared the relations that this gateway has",
         })

@@ -9,7 +9,10 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     Cut, Mark, Position,
-    log::batch::{Header, Note},
+    log::{
+        Scope,
+        batch::{Header, Note},
+    },
 };
 
 /// Where a page begins.
@@ -78,8 +81,8 @@ impl Inclusions {
 /// Some of a [`Transaction`](crate::log::Transaction), in the order of its fields.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Item {
-    /// It begins, and clears the relations with these indexes.
-    Begin(Header, Vec<usize>, Note),
+    /// It begins, and clears these.
+    Begin(Header, Vec<Scope>, Note),
     /// The rows that follow are deleted from, or inserted into, the relation with this index.
     Relation(Sign, usize),
     /// Some bytes of those rows, for an [`Unpacker`](cutwater_rows::Unpacker).

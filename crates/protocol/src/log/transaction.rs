@@ -4,7 +4,10 @@ use cutwater_rows::Changes;
 use cutwater_topology::SourceId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Mark, Position, log::batch::Note};
+use crate::{
+    Mark, Position,
+    log::{Scope, batch::Note},
+};
 
 /// A transaction by itself, as a page has it: the fields of a [`Header`](crate::log::batch::Header), and then its changes. The
 /// [`Parser`](crate::log::pages::Parser) knows their order. To be written, it is made a [`Batch`](crate::log::batch::Batch) of one.
@@ -18,8 +21,8 @@ pub struct Transaction {
     pub checkpoint: Option<String>,
     /// Keeps it out of every cut until its producer writes without this.
     pub continued: bool,
-    /// The indexes in the source of the relations that it empties first.
-    pub clears: Vec<usize>,
+    /// What it empties first: the whole relations, and then the parts of others.
+    pub clears: Vec<Scope>,
     /// Its `alone` and its `meta`.
     pub note: Note,
     /// Each relation's index, with rows to delete. These apply before the inserts, whatever their sign.

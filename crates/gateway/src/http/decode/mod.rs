@@ -3,6 +3,8 @@
 //! A body is read against its source's schema, straight into the encoding of its log's entry: there is no tree in between,
 //! and no nesting that the schema does not ask for, as it does with a `json` column. This is the only place where rows are checked, so the check is complete.
 
+mod scopes;
+
 use std::{collections::HashSet, fmt, num::NonZeroU64};
 
 use cutwater_api::{ErrorCode, Pipelined};
@@ -23,6 +25,8 @@ use serde::{
 use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 
+use self::scopes::Clears;
+pub(crate) use self::scopes::scope_of_url;
 use crate::Refusal;
 
 /// The longest name of a producer. The log remembers every one.
@@ -33,8 +37,6 @@ const CHECKPOINT_BYTES: usize = 4 << 10;
 const HISTORY_BYTES: usize = 64 << 10;
 /// The most transactions in a batch. A body has room for more only if they have no rows, and their entry would outgrow it.
 const BATCH_TRANSACTIONS: usize = 4 << 20;
-/// The most relations that the transactions of a batch clear. Reading any of it back decodes the list of them all.
-const BATCH_CLEARS: usize = 1 << 16;
 
 /// What a body holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,7 +74,7 @@ pub(crate) fn parse(
 ) -> Result<Write, Refusal> {
     let refuse = |error: &dyn fmt::Display| Refusal::new(ErrorCode::BadBody, error.to_string());
     let mut json = serde_json::Deserializer::from_str(std::str::from_utf8(body).map_err(|error| refuse(&error))?);
-    let mut output = Output { source, batch: BatchBuilder::default(), row: Vec::new() };
+    let mut output = Output { source, batch: BatchBuilder::default(), row: Vec::new(), scope_bytes: 0 };
     output.batch.catalog = stamp;
     let write = Seed(Body { network, body_kind, output }).deserialize(&mut json);
     let write = write.and_then(|write| json.end().map(|()| write)).map_err(|error| refuse(&error))?;
@@ -102,6 +104,8 @@ struct Output<'a> {
     batch: BatchBuilder,
     /// The buffer in which one row after another is encoded.
     row: Vec<u8>,
+    /// The size of the values by which it clears.
+    scope_bytes: usize,
 }
 
 impl Output<'_> {
@@ -382,33 +386,6 @@ impl<'de> Visitor<'de> for Positions<'_> {
     }
 }
 
-/// The relations that a transaction empties.
-struct Clears<'a, 'b>(&'a mut Output<'b>);
-
-impl<'de> Visitor<'de> for Clears<'_, '_> {
-    type Value = ();
-
-    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("an array of the names of relations")
-    }
-
-    fn visit_unit<E: Error>(self) -> Result<(), E> {
-        Ok(())
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut names: A) -> Result<(), A::Error> {
-        let Output { source, batch, .. } = self.0;
-        let find = |name: &str| source.relation_named(name);
-        while let Some(index) = names.next_element_seed(Seed(Name("this source has no relation", find)))? {
-            if batch.clears() == BATCH_CLEARS {
-                return Err(Error::custom(format_args!("a batch may `clear` {BATCH_CLEARS} times")));
-            }
-            batch.clear(index);
-        }
-        Ok(())
-    }
-}
-
 /// What a transaction deletes, or what it inserts.
 struct Lists<'a, 'b>(&'a mut Output<'b>, Sign);
 
@@ -424,7 +401,7 @@ impl<'de> Visitor<'de> for Lists<'_, '_> {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<(), A::Error> {
-        let Lists(Output { source, batch, row }, sign) = self;
+        let Lists(Output { source, batch, row, .. }, sign) = self;
         let find = |name: &str| source.relation_named(name);
         while let Some(index) = members.next_key_seed(Seed(Name("this source has no relation", find)))? {
             if batch.has_list(sign, index) {

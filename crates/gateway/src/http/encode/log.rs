@@ -7,15 +7,15 @@ use std::sync::Arc;
 use cutwater_protocol::{
     Position, format_time,
     log::{
-        IdempotencyKey,
+        IdempotencyKey, Scope,
         batch::{Header, Note},
         pages::{Inclusion, Inclusions, Item, Page, Parser},
     },
 };
-use cutwater_rows::Sign;
-use cutwater_topology::{Catalog, SourceId};
+use cutwater_rows::{Row, Sign};
+use cutwater_topology::{Catalog, Declaration, SourceId};
 
-use super::json::{RowEncoder, put_each, put_json, put_key, put_meta};
+use super::json::{RowEncoder, put_cell, put_each, put_json, put_key, put_meta};
 
 pub(crate) struct LogEncoder {
     pub(crate) catalog: Arc<Catalog>,
@@ -66,7 +66,7 @@ impl LogEncoder {
         Some(true)
     }
 
-    fn begin(&mut self, out: &mut Vec<u8>, header: Header, clears: &[usize], note: Note) -> Option<()> {
+    fn begin(&mut self, out: &mut Vec<u8>, header: Header, clears: &[Scope], note: Note) -> Option<()> {
         let Header { idempotency_key, follows, checkpoint, continued } = header;
         self.position += 1;
         out.extend_from_slice(b"{\"position\":");
@@ -106,9 +106,9 @@ impl LogEncoder {
             out.push(b'}');
         }
         if !clears.is_empty() {
-            let names = clears.iter().map(|&relation| self.catalog.relation_name(self.source, relation));
+            let declared = clears.iter().map(|it| Some((self.catalog.declaration(self.source, it.relation)?, it)));
             out.extend_from_slice(b",\"clear\":[");
-            put_each(out, &names.collect::<Option<Vec<_>>>()?, put_json);
+            put_each(out, declared.collect::<Option<Vec<_>>>()?, put_clear);
             out.push(b']');
         }
         Some(())
@@ -128,4 +128,18 @@ impl LogEncoder {
         self.rows.begin_list();
         Some(())
     }
+}
+
+fn put_clear(out: &mut Vec<u8>, (relation, scope): (&Declaration, &Scope)) {
+    if scope.is_whole() {
+        return put_json(out, &relation.name);
+    }
+    out.extend_from_slice(b"{\"relation\":");
+    put_json(out, &relation.name);
+    out.extend_from_slice(b",\"where\":{");
+    put_each(out, Row::from_bytes(&scope.prefix).values().enumerate(), |out, (column, value)| {
+        put_key(out, &relation.columns[column].name);
+        put_cell(out, value, relation.json_columns.contains(&column));
+    });
+    out.extend_from_slice(b"}}");
 }

@@ -6,7 +6,7 @@
 mod chunk;
 mod events;
 mod headers;
-mod json;
+pub(crate) mod json;
 mod log;
 mod paged;
 mod watch_body;

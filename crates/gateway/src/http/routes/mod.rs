@@ -15,6 +15,7 @@ mod read;
 mod removals;
 mod revisions;
 mod revocations;
+mod source_rows;
 mod sources;
 mod status;
 mod subscriptions;
@@ -39,6 +40,7 @@ fn api() -> OpenApiRouter<Arc<AppState>> {
         .routes(routes!(sources::write_batch))
         .routes(routes!(sources::read_producer))
         .routes(routes!(sources::list_relations))
+        .routes(routes!(source_rows::read_rows))
         .routes(routes!(queries::register_query, queries::delete_query))
         .routes(routes!(queries::read_version))
         .routes(routes!(queries::list_queries))

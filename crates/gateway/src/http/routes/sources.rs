@@ -355,7 +355,7 @@ pub(super) async fn read_log(
 }
 
 /// The operator reads a source as the source itself does.
-fn reader(caller: Caller, source: &str) -> Caller {
+pub(super) fn reader(caller: Caller, source: &str) -> Caller {
     if caller.subject == Subject::Operator {
         Caller { subject: Subject::Source(source.into()), ..caller }
     } else {
@@ -364,7 +364,7 @@ fn reader(caller: Caller, source: &str) -> Caller {
 }
 
 /// The source of this name, if the caller's token is for it. Its log refuses a gateway that lacks a revocation.
-async fn own_source(
+pub(super) async fn own_source(
     app: &Arc<AppState>,
     Caller { subject, account, expiry }: &Caller,
     name: &str,

@@ -238,11 +238,15 @@ pub(super) fn describe_relations(source: &cutwater_topology::Source) -> Vec<Rela
             Constant::Placeholder { .. } => unreachable!("a default is a value"),
         };
         let defaults = (source.required_columns(index)..).zip(source.defaults_of(index)).map(default).collect();
-        let mut columns = describe_columns(&relation.columns);
-        relation.json_columns.iter().for_each(|&column| columns[column].r#type = relation.type_name(column));
-        Relation { name: relation.name.clone(), columns, key, defaults }
+        Relation { name: relation.name.clone(), columns: describe_source_columns(relation), key, defaults }
     };
     source.schema().map(describe).collect()
+}
+
+pub(super) fn describe_source_columns(relation: &cutwater_plan::Relation) -> Vec<cutwater_api::status::Column> {
+    let mut columns = describe_columns(&relation.columns);
+    relation.json_columns.iter().for_each(|&column| columns[column].r#type = relation.type_name(column));
+    columns
 }
 
 fn describe_node(

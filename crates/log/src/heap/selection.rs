@@ -1,0 +1,82 @@
+//! The rows of a scope as they were at one time, to be read a page at a time whatever becomes of the heap.
+
+use std::io;
+
+use cutwater_protocol::log::Scope;
+use cutwater_rows::{Changes, ChangesBuilder, Sign};
+
+use super::{
+    Heap, ROWS_INDEXED_AT_ONCE, records,
+    segments::{RowId, Segments},
+};
+
+/// A page ends once so many times its size has been read, whatever it has by then.
+const SCANNED_PAGES: usize = 16;
+
+pub(crate) struct Selection {
+    scope: Scope,
+    segments: Segments,
+    rest: Rest,
+}
+
+/// What has yet to be read, the last first.
+enum Rest {
+    Rows(Vec<RowId>),
+    /// Each with its next block.
+    Segments(Vec<(usize, usize)>),
+}
+
+impl Heap {
+    /// Until a large heap has been indexed, this has to read all its rows. So does a whole relation.
+    pub(crate) fn select(&mut self, scope: Scope) -> io::Result<Selection> {
+        let is_small = self.rows_by_relation().map(|(_, rows)| rows).sum::<u64>() <= ROWS_INDEXED_AT_ONCE;
+        if !scope.is_whole() {
+            self.begin_indexing();
+        }
+        let rest = if self.is_indexed() || is_small && !scope.is_whole() {
+            Rest::Rows(self.finish_indexing()?.candidates(&scope).into_iter().rev().collect())
+        } else {
+            Rest::Segments(self.segments.iter().map(|(number, _)| (number, 0)).collect())
+        };
+        Ok(Selection { scope, segments: self.segments.frozen(), rest })
+    }
+}
+
+impl Selection {
+    pub(crate) fn scope(&self) -> &Scope {
+        &self.scope
+    }
+
+    pub(crate) fn is_done(&self) -> bool {
+        match &self.rest {
+            Rest::Rows(rows) => rows.is_empty(),
+            Rest::Segments(segments) => segments.is_empty(),
+        }
+    }
+
+    /// The next rows, of about so many bytes.
+    pub(crate) fn next_page(&mut self, bytes: usize) -> io::Result<Changes> {
+        let (Selection { scope, segments, rest }, mut page) = (self, ChangesBuilder::default());
+        let mut take = |some: &[u8]| {
+            let wanted = records(some).filter(|&(table, row, _)| table.relation() == scope.relation && scope.has(row));
+            let taken: usize = wanted.inspect(|&(_, row, _)| page.push(Sign::Insert, row)).map(|it| it.2.len()).sum();
+            taken.max(some.len().div_ceil(SCANNED_PAGES))
+        };
+        let (mut taken, bytes) = (0, bytes.max(1));
+        while taken < bytes {
+            match rest {
+                Rest::Rows(ids) => {
+                    let Some(id) = ids.pop() else { break };
+                    taken += take(segments.read(id)?);
+                }
+                Rest::Segments(unread) => {
+                    let Some((number, block)) = unread.pop() else { break };
+                    let run = segments.get(number).run(block, bytes)?;
+                    unread.extend(run.next.map(|next| (number, next)));
+                    taken += take(&run.records);
+                }
+            }
+        }
+        Ok(page.finish())
+    }
+}
