@@ -1,12 +1,13 @@
-//! Has a rule parse each document once, however many of its members it reads.
+//! Has a rule parse each document once, however many of its members it reads, and keeps each with its tenant.
 //!
 //! A functor of JSON is written with `Parse(d)` for its document. That always has a value, so it can be taken out of any expression,
 //! even a `coalesce`. This is done last, as the other rewrites look for expressions of an atom's own variables.
 
-use cutwater_plan::{Expression, Functor, Literal, Test, Variable};
+use cutwater_plan::{Expression, Functor, Literal, Test, Variable, value::Builtin};
 use cutwater_rows::Type;
 
-use super::Lowering;
+use super::{Lowering, variables, variables::Part};
+use crate::check::{self, Aggregate, Form};
 
 impl Lowering<'_> {
     /// Gives each parsed document of an ordered body a variable, which is defined just before its first use.
@@ -20,6 +21,24 @@ impl Lowering<'_> {
             };
             body.extend(parsed[known..].iter().map(define).chain([literal]));
         }
+    }
+
+    /// An aggregate over a generator is taken for each document. Its rows would then have no tenant, and one tenant's documents
+    /// could fail a program for all. So its group gains the symbols of an atom of the `body` from which the document comes.
+    pub(super) fn with_owner_of_documents(&self, aggregate: &Aggregate, body: &[Literal]) -> Option<Aggregate> {
+        let generates = |literal: &check::Literal| matches!(literal, check::Literal::Range(_, bounds) if matches!(bounds[1].form, Form::Apply(Functor::Builtin(Builtin::Count(_)), _)));
+        if self.is_query || !aggregate.body.iter().any(generates) {
+            return None;
+        }
+        let parts = variables::parts_of(body, &Vec::from_iter(aggregate.group.iter().copied()), self.types.len());
+        let is_owner = |(literal, part): &(&Literal, _)| {
+            matches!(literal, Literal::Present(_)) && *part == Some(Part::Wanted) && !self.is_recursive(literal)
+        };
+        let owners = body.iter().zip(parts).filter(is_owner).map(|(literal, _)| literal.variables());
+        let owner = owners.min_by_key(|variables| variables.is_disjoint(&aggregate.group))?;
+        let mut widened = aggregate.clone();
+        widened.group.extend(owner.into_iter().filter(|variable| self.types[variable.0] == Type::Symbol));
+        Some(widened)
     }
 
     fn name_documents(&mut self, expression: &mut Expression, parsed: &mut Vec<(Variable, Expression)>) {

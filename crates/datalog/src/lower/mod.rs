@@ -167,7 +167,8 @@ impl Lowering<'_> {
         let mut body = self.without_aggregates(literals);
         for literal in literals {
             if let check::Literal::Aggregate(aggregate) = literal {
-                let flat = self.aggregate(aggregate, &[context, &body].concat())?;
+                let widened = self.with_owner_of_documents(aggregate, &body);
+                let flat = self.aggregate(widened.as_ref().unwrap_or(aggregate), &[context, &body].concat())?;
                 body.extend(flat);
             }
         }

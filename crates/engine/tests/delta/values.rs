@@ -113,3 +113,20 @@ fn the_work_of_reading_every_member_is_in_proportion_to_the_document() {
         assert!(work(20_000) < 110 * work(200), "{body}");
     }
 }
+
+#[test]
+fn a_rule_that_negates_or_counts_a_generator_keeps_tenants_apart() {
+    use cutwater_plan::{preserved::Prefilters, tenancy};
+    for condition in
+        [r#""Name" != json_text(json_each(e, "/Tags"), "/Key")"#, r#"count : { _k = json_keys(e, "") } > 2"#]
+    {
+        let rules = format!(
+            r#".decl doc, answer(t: symbol, d: symbol) .input doc .output answer
+            answer(t, e) :- doc(t, d), e = json_each(d, ""), {condition}."#
+        );
+        let plan = compile(&[File::new("rules.dl", rules)]).unwrap();
+        let known = plan.outputs().map(|(output, _)| (output, 0));
+        let columns = tenancy::tenant_columns(&plan, known, Prefilters::Preserve).unwrap();
+        assert!(tenancy::first_without_tenant(&plan, &columns).is_none(), "{condition}");
+    }
+}
