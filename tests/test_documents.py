@@ -107,6 +107,7 @@ class Reader:
         "docs/network-file.md",
         "examples/network-policy/README.md",
         "examples/authorization/README.md",
+        "examples/aws/README.md",
     ],
 )
 def test_a_reader_sees_what_the_document_shows(name, tmp_path, port):

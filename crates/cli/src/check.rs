@@ -2,9 +2,11 @@
 
 use std::{path::PathBuf, sync::Arc};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use cutwater_datalog::Diagnostic;
 use cutwater_engine::{Division, explain};
 use cutwater_topology::{Definition, Network};
+use serde_json::json;
 
 use crate::counted;
 
@@ -16,11 +18,17 @@ pub struct Check {
     /// Also show how each rule of each program is evaluated
     #[arg(long)]
     explain: bool,
+    /// Print the errors and warnings as JSON, for an editor
+    #[arg(long, conflicts_with = "explain")]
+    json: bool,
 }
 
 impl Check {
     pub fn run(self) -> Result<()> {
         let definition = Definition::read(&self.network)?;
+        if self.json {
+            return print_json(&definition);
+        }
         let network = Network::check_new(&definition)?;
         let Network { sources, programs, views, .. } = &network;
         for warning in definition.warnings() {
@@ -46,4 +54,18 @@ impl Check {
             [counted(sources.len(), "source"), counted(programs.len(), "program"), counted(views.len(), "view")];
         crate::report(format!("{} is sound: {}", self.network.display(), parts.join(", ")))
     }
+}
+
+/// It fails after that if there are errors.
+fn print_json(definition: &Definition) -> Result<()> {
+    let describe = |diagnostic: &Diagnostic| {
+        let Diagnostic { file, line, column, message, help, .. } = diagnostic;
+        let rendered = diagnostic.to_string();
+        json!({"file": file, "line": line, "column": column, "message": message, "help": help, "rendered": rendered})
+    };
+    let errors = Network::check_new(definition).err().unwrap_or_default().0;
+    let [described, warnings] = [&errors, &definition.warnings()].map(|all| Vec::from_iter(all.iter().map(describe)));
+    crate::report(json!({"errors": described, "warnings": warnings}).to_string())?;
+    ensure!(errors.is_empty(), "the network has {}", counted(errors.len(), "error"));
+    Ok(())
 }

@@ -18,7 +18,7 @@ use crate::{
     errors::{Errors, suggest},
     manifest::{Manifest, ProgramEntry, SourceEntry, Text, ViewEntry},
     order::order,
-    wiring::{Offers, union},
+    wiring::{Match, Offers, union},
 };
 
 impl Network {
@@ -124,6 +124,16 @@ struct Wired<'a> {
     reads: BTreeMap<usize, &'a Text>,
 }
 
+impl<'a> Wired<'a> {
+    fn note_reads(&mut self, found: &[Match<'a>]) {
+        for found in found {
+            if let Publisher::Program(ProgramId(read)) = found.output.publisher {
+                self.reads.entry(read).or_insert(found.pattern);
+            }
+        }
+    }
+}
+
 fn wire<'a>(
     id: ProgramId,
     program: &'a ProgramEntry,
@@ -134,11 +144,7 @@ fn wire<'a>(
     let mut wired = Wired::default();
     for (name, patterns) in &program.inputs {
         let found = offers.resolve(patterns, Some(Publisher::Program(id)), report);
-        for found in &found {
-            if let Publisher::Program(ProgramId(read)) = found.output.publisher {
-                wired.reads.entry(read).or_insert(found.pattern);
-            }
-        }
+        wired.note_reads(&found);
         let Some(plan) = plan else { continue };
         match plan.inputs().find(|(_, input)| input.name == *name.get_ref()) {
             Some((id, input)) => wired.inputs.push((id, union(&found, &input.name, &input.columns, report))),
@@ -149,10 +155,27 @@ fn wire<'a>(
             }
         }
     }
+    let offered = offers.resolve(&program.by_name, Some(Publisher::Program(id)), report);
     for (id, input) in plan.into_iter().flat_map(Plan::inputs) {
+        let found = Vec::from_iter(offered.iter().copied().filter(|found| found.relation == input.name));
         if input.name == clock::NAME {
             wired.inputs.push((id, vec![Output::CLOCK]));
-        } else if !wired.inputs.iter().any(|(wired, _)| *wired == id) {
+        } else if wired.inputs.iter().any(|(wired, _)| *wired == id) {
+            continue;
+        } else if !found.is_empty() {
+            wired.note_reads(&found);
+            wired.inputs.push((id, union(&found, &input.name, &input.columns, report)));
+        } else if let Some(pattern) = program.by_name.first() {
+            // What a publisher with errors offers is not known.
+            if offers.are_all_known() {
+                let hint = suggest(&input.name, offered.iter().map(|found| found.relation));
+                report.error(
+                    pattern.span(),
+                    format!("nothing here is called `{}`, as an input of `{}` is", input.name, program.name),
+                    hint,
+                );
+            }
+        } else {
             let message = format!("nothing feeds the input `{}` of `{}`", input.name, program.name);
             report.error(program.name.span(), message, format!("add `inputs.{} = [\"SOURCE.RELATION\"]`", input.name));
         }

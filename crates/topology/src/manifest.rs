@@ -60,6 +60,8 @@ pub struct ProgramEntry {
     pub rules: Vec<Text>,
     /// The name of each input, and its patterns.
     pub inputs: Vec<(Text, Vec<Text>)>,
+    /// Any other input is fed by the relations of its own name that these patterns match.
+    pub by_name: Vec<Text>,
     // More than one lets a program outgrow a machine. Off, as each is a process that its readers follow at every cut.
     // Use them when a copy does not fit one host, or its storms need more cores. See journal/workers-in-parts.md.
     pub workers: u32,
@@ -143,9 +145,22 @@ impl ProgramEntry {
     fn parse(name: Text, fields: DeTable, report: &mut Errors) -> ProgramEntry {
         let [rules, inputs, workers, memory, tenant_turn] =
             keys(fields, ["rules", "inputs", "workers", "memory", "tenant_turn"], report);
-        let inputs = inputs.and_then(|inputs| table(inputs, report)).unwrap_or_default().into_iter();
+        let mut named = Vec::new();
+        let mut by_name = Vec::new();
+        match inputs {
+            Some(patterns) if !patterns.get_ref().is_table() => by_name = strings(patterns, report),
+            inputs => {
+                for (input, from) in inputs.and_then(|inputs| table(inputs, report)).unwrap_or_default() {
+                    match &**input.get_ref() {
+                        "*" => by_name = strings(from, report),
+                        _ => named.push((owned(input), strings(from, report))),
+                    }
+                }
+            }
+        }
         ProgramEntry {
-            inputs: inputs.map(|(input, from)| (owned(input), strings(from, report))).collect(),
+            inputs: named,
+            by_name,
             rules: required(rules, &name, "rules", "\"FILE.dl\"", report),
             workers: workers.and_then(|workers| worker_count(workers, report)).unwrap_or(1),
             memory: memory.and_then(|memory| size(memory, report)).unwrap_or(DEFAULT_MEMORY),

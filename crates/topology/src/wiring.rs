@@ -29,6 +29,7 @@ struct Offer<'a> {
 }
 
 /// One relation that a pattern matches.
+#[derive(Clone, Copy)]
 pub struct Match<'a> {
     pub pattern: &'a Text,
     pub output: Output,
@@ -36,7 +37,7 @@ pub struct Match<'a> {
     /// How many of those have no default.
     pub required: usize,
     publisher: &'a str,
-    relation: &'a str,
+    pub relation: &'a str,
 }
 
 impl<'a> Offers<'a> {
@@ -59,6 +60,11 @@ impl<'a> Offers<'a> {
                 report.error(name.span(), format!("`{name}` is both a source and a program"), help);
             }
         }
+    }
+
+    /// Whether no source or program has errors in its files.
+    pub fn are_all_known(&self) -> bool {
+        self.0.values().all(|offer| offer.relations.is_some())
     }
 
     /// All that the patterns match, for a program's input or, without a `reader`, for a view.

@@ -263,3 +263,17 @@ fn a_program_gets_a_new_version_with_any_that_it_reads() {
     let kept = next.network().programs.iter().filter(|(id, _)| catalog.network().programs.contains_key(id));
     assert_eq!(Vec::from_iter(kept.map(|(_, program)| &program.name)), ["c"]);
 }
+
+#[test]
+fn inputs_are_fed_by_the_relations_of_their_own_names() {
+    let program = |inputs: &str| format!("programs.p = {{ rules = ['facts.dl', 'relay.dl'], {inputs} }}\n");
+    for (inputs, expected) in [
+        ("inputs = 'north.*'", &["north"][..]),
+        ("inputs = ['north.*', 'south.l*']", &["north", "south"]),
+        ("inputs = { '*' = 'north.*', link = 'south.link' }", &["south"]),
+    ] {
+        let network = network(&program(inputs));
+        assert_eq!(publishers(&network, &network.programs[&ProgramId(0)].inputs[0].1), expected, "{inputs}");
+    }
+    refused(&program("inputs = 'north.n*'"), &["nothing here is called `link`"]);
+}
