@@ -32,7 +32,9 @@ impl<'a> Decimal<'a> {
             (whole, []) => ([trimmed(whole), &[]], whole.len() as i64),
             (whole, fraction) => ([whole, fraction], whole.len() as i64),
         };
-        Some(Decimal { is_negative: text[0] == b'-', digits, point: point + i64::from(exponent) })
+        let point = point + i64::from(exponent);
+        // What `write` makes of it must be read again.
+        i32::try_from(point - 1).is_ok().then_some(Decimal { is_negative: text[0] == b'-', digits, point })
     }
 
     fn len(self) -> i64 {

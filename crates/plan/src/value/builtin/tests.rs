@@ -37,6 +37,7 @@ fn a_document_is_refused_beyond_its_limits() {
     assert_eq!([nested(json::MAX_DEPTH), long(json::MAX_BYTES)].map(is_taken), [true; 2]);
     let refused = [nested(json::MAX_DEPTH + 1), nested(1 << 20), long(json::MAX_BYTES + 1), "1e9999999999".into()];
     assert_eq!(refused.map(is_taken), [false; 4]);
+    assert_eq!(["10e2147483647", "0.01e-2147483648"].map(String::from).map(is_taken), [false; 2]);
 }
 
 #[test]
