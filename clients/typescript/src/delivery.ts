@@ -98,7 +98,7 @@ export class Delivery {
     } catch (cause) {
       if (!(cause instanceof Refused)) throw cause;
       // This refusal says nothing of the batch. One of the token or of the moment may pass.
-      if (cause.status === 401 || cause.status === 429) throw new Unavailable(cause.message, { cause });
+      if (cause.status === 401 || isPassing(cause)) throw new Unavailable(cause.message, { cause });
       return this.#giveUp(`the cluster does not say: ${cause.message}`);
     }
   }
@@ -256,7 +256,7 @@ export async function latestWrite(
 
 /** Whether it is of the token or of the moment, and says nothing of the batch. */
 function isPassing(refusal: Refused): boolean {
-  return refusal.code === "token_expired" || refusal.status === 429;
+  return refusal.code === "token_expired" || (refusal.status === 429 && refusal.code !== "too_many_facts");
 }
 
 function conflict(detail: string): Refused {

@@ -96,6 +96,8 @@ pub enum ErrorCode {
     BodyTooLarge,
     /// The tenant has as many queries as it may have.
     TooManyQueries,
+    /// The write would leave the tenant with more facts in its source than it may have.
+    TooManyFacts,
     /// The tenant has as many streams at this gateway as it may have, or they name as many queries.
     TooManyStreams,
     /// The tenant has more requests waiting at this gateway than it may have.
@@ -160,6 +162,13 @@ pub struct RuleError {
     pub help: Option<String>,
     /// All of this with an excerpt of the text, for a terminal.
     pub rendered: String,
+}
+
+impl Problem {
+    /// Whether it is a `429` that only asks for the same request later.
+    pub fn is_crowded(&self) -> bool {
+        self.status == 429 && self.code != ErrorCode::TooManyFacts
+    }
 }
 
 impl fmt::Display for Problem {

@@ -435,7 +435,7 @@ fn has_no_path(producer: &str) -> bool {
 
 /// Whether a refusal is of the token or of the moment, and says nothing of the batch.
 fn is_passing(refusal: &Problem) -> bool {
-    matches!(refusal.status, 401 | 429)
+    refusal.status == 401 || refusal.is_crowded()
 }
 
 fn to_json(value: &impl Serialize) -> Vec<u8> {

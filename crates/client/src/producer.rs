@@ -314,7 +314,7 @@ impl Sender {
     /// An expired token or a full gateway is no verdict on a transaction.
     fn outage_if_passing(&self, error: Error) -> Error {
         match error {
-            Error::Refused(why) if why.code == ErrorCode::TokenExpired || why.status == 429 => {
+            Error::Refused(why) if why.code == ErrorCode::TokenExpired || why.is_crowded() => {
                 if why.code == ErrorCode::TokenExpired && matches!(self.client.credential, Credential::Token(_)) {
                     self.shared.lock().has_failed = true;
                     self.shared.has_room.notify_all();

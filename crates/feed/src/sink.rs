@@ -418,5 +418,5 @@ pub(crate) fn retry<T>(mut request: impl FnMut() -> Result<T, Error>) -> Result<
 }
 
 fn is_transient(error: &Error) -> bool {
-    matches!(error, Error::Unavailable { .. }) || matches!(error, Error::Refused(why) if why.status == 429)
+    matches!(error, Error::Unavailable { .. }) || matches!(error, Error::Refused(why) if why.is_crowded())
 }

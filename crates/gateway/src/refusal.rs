@@ -38,6 +38,7 @@ impl From<QuotaExceeded> for Refusal {
     fn from(exceeded: QuotaExceeded) -> Refusal {
         let code = match exceeded.quota {
             Quota::Queries => ErrorCode::TooManyQueries,
+            Quota::Facts => ErrorCode::TooManyFacts,
             Quota::Streams | Quota::WatchedQueries => ErrorCode::TooManyStreams,
             Quota::Requests => ErrorCode::TooManyRequests,
             Quota::Connections => ErrorCode::TooManyConnections,

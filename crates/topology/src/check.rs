@@ -101,7 +101,32 @@ fn resolve_source(entry: &SourceEntry, relations: Arc<[Relation]>, report: &mut 
     let (name, keys) = (entry.name.to_string(), resolve_keys(entry, &relations, report));
     let defaults = defaults::resolve(entry, &relations, &keys, report);
     let (is_alone, expect_every) = (entry.alone, entry.expect_every);
-    Source { name, relations, keys, defaults, is_alone, expect_every, ..Source::default() }.with_table_digest()
+    let is_open_to_tenants = entry.tenant_column.is_some();
+    let source =
+        Source { name, relations, keys, defaults, is_alone, is_open_to_tenants, expect_every, ..Source::default() };
+    entry.tenant_column.iter().for_each(|column| check_tenant_column(column, &source, report));
+    source.with_table_digest()
+}
+
+/// One tenant's write must be unable to replace another's row, or to keep it waiting.
+fn check_tenant_column(column: &Text, source: &Source, report: &mut Errors) {
+    if source.is_alone {
+        let help = "each of their writes would take a cut, and delay the others'; give them a source of their own";
+        report.error(column.span(), "a source that tenants write cannot be `alone`", help);
+    }
+    for (index, Relation { name, columns, json_columns, .. }) in source.schema() {
+        let is_first =
+            columns.first().is_some_and(|first| first.name == *column.get_ref() && first.kind == Type::Symbol);
+        if !is_first || json_columns.contains(&0) || source.required_columns(index) == 0 {
+            let help = format!(
+                "in a source that tenants write, every relation begins with `{column}: symbol`, without a default"
+            );
+            report.error(column.span(), format!("`{name}` does not begin with the tenant"), help);
+        } else if source.keys.get(&index).is_some_and(|key| !key.contains(&0)) {
+            let help = "add it, or one tenant's insert would replace another's row";
+            report.error(column.span(), format!("the key of `{name}` lacks `{column}`"), help);
+        }
+    }
 }
 
 /// A source's keys, by the indexes of relations and columns.

@@ -66,7 +66,18 @@ impl Network {
             let old = ByteSize(*before.get(name).filter(|&old| old != memory)?);
             Some(format!("program `{name}` has a `memory` of {}, and not {old}", ByteSize(*memory)))
         }));
-        for Source { name, is_alone, expect_every, .. } in self.sources.iter().filter(|source| !source.is_removed) {
+        for Source { name, is_alone, is_open_to_tenants, expect_every, .. } in
+            self.sources.iter().filter(|source| !source.is_removed)
+        {
+            if earlier
+                .source_named(name)
+                .is_some_and(|id| earlier.sources[id.0].is_open_to_tenants != *is_open_to_tenants)
+            {
+                changes.push(format!(
+                    "source `{name}` is {} to tenants",
+                    if *is_open_to_tenants { "opened" } else { "closed" }
+                ));
+            }
             if earlier.source_named(name).is_some_and(|id| earlier.sources[id.0].expect_every != *expect_every) {
                 changes.push(format!("source `{name}` has another `expect_every`"));
             }
@@ -115,7 +126,10 @@ impl Network {
             let relations = source.schema().map(|(index, it)| {
                 (&it.name, (&it.columns, &it.json_columns, source.keys.get(&index), source.defaults_of(index)))
             });
-            (&source.name, (BTreeMap::from_iter(relations), source.is_alone, source.expect_every))
+            (
+                &source.name,
+                (BTreeMap::from_iter(relations), source.is_alone, source.is_open_to_tenants, source.expect_every),
+            )
         }));
         let programs = self
             .programs

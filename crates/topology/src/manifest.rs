@@ -44,6 +44,7 @@ pub struct SourceEntry {
     /// By the name of each relation that has any.
     pub defaults: Vec<(Text, Vec<DefaultEntry>)>,
     pub alone: bool,
+    pub tenant_column: Option<Text>,
     /// In milliseconds.
     pub expect_every: Option<u64>,
 }
@@ -110,8 +111,8 @@ type Value<'a> = Spanned<DeValue<'a>>;
 
 impl SourceEntry {
     fn parse(name: Text, fields: DeTable, report: &mut Errors) -> SourceEntry {
-        let [schema, keys, defaults, alone, expect_every] =
-            keys(fields, ["schema", "keys", "defaults", "alone", "expect_every"], report);
+        let [schema, keys, defaults, alone, expect_every, tenant_column] =
+            keys(fields, ["schema", "keys", "defaults", "alone", "expect_every", "tenant_column"], report);
         let defaults = defaults.map(|defaults| DefaultEntry::parse_all(defaults, report)).unwrap_or_default();
         let expect_every = expect_every.and_then(|every| period(every, report));
         let alone = alone.and_then(|alone| boolean(alone, report)).unwrap_or(false);
@@ -122,6 +123,7 @@ impl SourceEntry {
             defaults,
             alone,
             expect_every,
+            tenant_column: tenant_column.and_then(|column| string(column, report)),
             schema: required(schema, &name, "schema", "\"FILE.dl\"", report),
             name,
         }

@@ -141,6 +141,8 @@ pub struct Source {
     pub is_removed: bool,
     /// Whether each of its transactions that changes something gets a cut of its own.
     pub is_alone: bool,
+    /// Whether a tenant may write and read the rows that begin with its name. Every relation of its schema then has that in its key.
+    pub is_open_to_tenants: bool,
     /// After how many milliseconds without a write it is stale, if the network file says.
     pub expect_every: Option<u64>,
     /// Stands for its name, relations and keys. Each write carries it to the log.

@@ -46,6 +46,7 @@ struct PackedSource {
     removed_relations: BTreeSet<usize>,
     is_removed: bool,
     is_alone: bool,
+    is_open_to_tenants: bool,
     expect_every: Option<u64>,
 }
 
@@ -106,6 +107,7 @@ impl Shared {
                           removed_relations,
                           is_removed,
                           is_alone,
+                          is_open_to_tenants,
                           expect_every,
                           table_digest: _,
                       }| PackedSource {
@@ -116,6 +118,7 @@ impl Shared {
             removed_relations,
             is_removed,
             is_alone,
+            is_open_to_tenants,
             expect_every,
         };
         let sources = sources.into_iter().map(source).collect();
@@ -148,6 +151,7 @@ impl Shared {
                     removed_relations: packed.removed_relations.clone(),
                     is_removed: packed.is_removed,
                     is_alone: packed.is_alone,
+                    is_open_to_tenants: packed.is_open_to_tenants,
                     expect_every: packed.expect_every,
                     ..Source::default()
                 }

@@ -36,6 +36,13 @@ pub struct Quotas {
     pub work: u64,
     /// Bytes of diffs kept for resuming, at an evaluator. Beyond this the oldest go before the retention is over.
     pub history: u64,
+    /// Rows that it may bring its own to, in each source that it writes. A long row counts as several.
+    #[serde(default = "default_facts")]
+    pub facts: u64,
+}
+
+fn default_facts() -> u64 {
+    100_000
 }
 
 impl Default for Quotas {
@@ -53,6 +60,7 @@ impl Default for Quotas {
             memory: 1 << 30,
             work: 500_000_000,
             history: 2 << 30,
+            facts: default_facts(),
         }
     }
 }
@@ -89,6 +97,7 @@ impl Quotas {
             Quota::Memory => &mut self.memory,
             Quota::Work => &mut self.work,
             Quota::History => &mut self.history,
+            Quota::Facts => &mut self.facts,
         }
     }
 }
@@ -107,13 +116,14 @@ pub enum Quota {
     History,
     WatchedQueries,
     Requests,
+    Facts,
 }
 
 impl Quota {
     /// Every quota.
-    pub const ALL: [Quota; 10] = {
+    pub const ALL: [Quota; 11] = {
         use Quota::*;
-        [Queries, Streams, Connections, SavedAnswers, Rows, Memory, Work, History, WatchedQueries, Requests]
+        [Queries, Streams, Connections, SavedAnswers, Rows, Memory, Work, History, WatchedQueries, Requests, Facts]
     };
 
     /// Its key in the network file, which is also its name in errors and metrics.
@@ -129,6 +139,7 @@ impl Quota {
             Quota::History => "history",
             Quota::WatchedQueries => "watched_queries",
             Quota::Requests => "requests",
+            Quota::Facts => "facts",
         }
     }
 

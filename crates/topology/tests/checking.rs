@@ -277,3 +277,12 @@ fn inputs_are_fed_by_the_relations_of_their_own_names() {
     }
     refused(&program("inputs = 'north.n*'"), &["nothing here is called `link`"]);
 }
+
+#[test]
+fn a_source_is_open_to_tenants_only_if_none_can_touch_the_rows_of_another() {
+    let source = |more: &str| format!("sources.own = {{ schema = 'facts.dl', tenant_column = 'tenant'{more} }}\n");
+    let first = "`note` does not begin with the tenant";
+    refused(&source(""), &[first]);
+    refused(&source(", keys.link = ['a']"), &["the key of `link` lacks `tenant`", first]);
+    refused(&source(", alone = true"), &["cannot be `alone`", first]);
+}

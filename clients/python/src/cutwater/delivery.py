@@ -251,7 +251,7 @@ class Delivery:
 
     def _without_verdict(self, refusal: Refused) -> Sequence[Position | Error]:
         """For a refusal that says nothing of the batch. One of the token or of the moment may pass."""
-        if refusal.status in (HTTPStatus.UNAUTHORIZED, HTTPStatus.TOO_MANY_REQUESTS):
+        if refusal.status == HTTPStatus.UNAUTHORIZED or _is_passing(refusal):
             raise Unavailable(str(refusal)) from refusal
         return self._give_up(f"the cluster does not say: {refusal}")
 
@@ -359,7 +359,8 @@ def encode(
 
 def _is_passing(refusal: Refused) -> bool:
     """Whether it is of the token or of the moment, and says nothing of the batch."""
-    return refusal.code == "token_expired" or refusal.status == HTTPStatus.TOO_MANY_REQUESTS
+    is_crowded = refusal.status == HTTPStatus.TOO_MANY_REQUESTS and refusal.code != "too_many_facts"
+    return refusal.code == "token_expired" or is_crowded
 
 
 def _conflict(detail: str) -> Refused:

@@ -53,6 +53,9 @@ pub struct WriteRows {
     /// Write nothing, and print the diff that each query would get. It is for the operator
     #[arg(long, conflicts_with = "positions")]
     preview: bool,
+    /// Write as this tenant, to a source that has a `tenant_column`
+    #[arg(long, value_name = "NAME", conflicts_with = "preview")]
+    tenant: Option<String>,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -111,7 +114,13 @@ impl WriteRows {
         if self.preview {
             return self.preview();
         }
-        let connect = || self.access.client(format!("source:{}", self.source).parse()?);
+        let connect = || match &self.tenant {
+            Some(name) => {
+                let tenant: Subject = format!("tenant:{name}").parse().context("--tenant names no tenant")?;
+                Ok(self.access.client(tenant.clone())?.acting_only_as(&tenant))
+            }
+            None => self.access.client(format!("source:{}", self.source).parse()?),
+        };
         // The clients of one process share the histories that they are given.
         let witness = self.json.then(connect).transpose()?;
         if self.load.applies_to(&self.file) {

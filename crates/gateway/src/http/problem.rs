@@ -67,6 +67,7 @@ fn status(code: ErrorCode) -> StatusCode {
         ErrorCode::CursorGone | ErrorCode::PositionGone | ErrorCode::LogGone => StatusCode::GONE,
         ErrorCode::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
         ErrorCode::TooManyQueries
+        | ErrorCode::TooManyFacts
         | ErrorCode::TooManyStreams
         | ErrorCode::TooManyRequests
         | ErrorCode::TooMuchWork

@@ -128,6 +128,7 @@ pub(super) fn refusal(purpose: Purpose, reply: log::Reply) -> Refusal {
             ErrorCode::NotReached,
             format!("the positions in `follows` were not reached within {FOLLOWS_TIMEOUT:?}"),
         ),
+        log::Reply::QuotaExceeded(exceeded) if purpose == Purpose::Source => exceeded.into(),
         log::Reply::QuotaExceeded(exceeded) => Refusal { code: ErrorCode::TooManyQueries, ..exceeded.into() },
         log::Reply::NoSuchView => {
             Refusal::new(ErrorCode::Unavailable, "a new revision has changed the views; send the request again")

@@ -233,6 +233,13 @@ impl Heap {
         Ok(())
     }
 
+    /// The row with the same key as this one, or without a key the row itself, if it is there.
+    pub(crate) fn find(&mut self, (relation, key): (usize, Key<'_>), row: Row<'_>) -> io::Result<Option<Vec<u8>>> {
+        let Some(table) = self.tables.get_mut(&TableId::new(relation, key)) else { return Ok(None) };
+        let hash = table.hash(row);
+        Ok(table.find(&mut self.segments, hash, row, |record| row_in(record).as_bytes().to_vec())?.map(|(_, row)| row))
+    }
+
     /// Deletes all rows of a relation, and shows each to `gone`.
     pub(crate) fn clear(&mut self, relation: usize, mut gone: impl FnMut(Row<'_>)) -> io::Result<()> {
         for (table, Table { index, .. }) in self.tables.extract_if(.., |table, _| table.relation() == relation) {

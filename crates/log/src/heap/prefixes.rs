@@ -119,6 +119,11 @@ impl Heap {
         Ok(prefixes)
     }
 
+    /// Has every later selection of a scope cost only its rows, however large the heap is.
+    pub(crate) fn index_now(&mut self) -> io::Result<()> {
+        self.finish_indexing().map(drop)
+    }
+
     /// Deletes the rows of a scope, and shows each to `gone`.
     pub(crate) fn clear_scope(&mut self, scope: &Scope, mut gone: impl FnMut(Row<'_>)) -> io::Result<()> {
         if scope.is_whole() {

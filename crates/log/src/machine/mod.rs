@@ -11,6 +11,7 @@ pub(crate) mod positional;
 mod relations;
 pub(crate) mod slices;
 mod source;
+mod tenants;
 mod write_digest;
 
 use std::{borrow::Cow, io};
@@ -88,8 +89,8 @@ impl State {
 
     /// Gives a source its rows.
     pub(crate) fn with_heap(mut self, heap: Heap) -> State {
-        if let Some(own) = self.heap_mut() {
-            *own = heap;
+        if let StateMachine::Source(source) = &mut self.machine {
+            (source.heap, source.facts) = (heap, Default::default());
         }
         self
     }

@@ -2,7 +2,7 @@
 //!
 //! Producers are idempotent, as Kafka's are: a batch is applied only if its first `seq` is beyond its producer's latest.
 //! A `consecutive` batch must also leave no gap, which makes it a compare-and-set, even in a log that was put back.
-//! A retry may come at any time, so no producer is ever forgotten. Each costs about what a small row does.
+//! A retry may come at any time, so no producer is ever forgotten, but for a [tenant's](super::tenants). Each costs about what a small row does.
 //!
 //! A producer whose latest write was `continued` *holds* the source. Its writes are applied and answered like any others,
 //! but no cut may end in the log until nobody holds it. The last such place is what Kafka calls the last stable offset.
@@ -23,14 +23,21 @@ use cutwater_protocol::{
     },
 };
 use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Tally};
-use cutwater_topology::{Declaration, RelationTable};
+use cutwater_topology::{Declaration, Quota, QuotaExceeded, RelationTable};
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
-    Effects, Head, fence, fence::Fence, marks, marks::Marks, pipelines::Pipelines, relations, write_digest::digest,
+    Effects, Head, fence,
+    fence::Fence,
+    marks,
+    marks::Marks,
+    pipelines::Pipelines,
+    relations,
+    tenants::{Facts, TenantProducers},
+    write_digest::digest,
 };
 use crate::{heap::Heap, storage::unreadable};
 
@@ -63,6 +70,10 @@ pub(crate) struct Source {
     /// Whether it has ever confirmed a heartbeat. Snapshots before format 11 do not tell, so no reply may depend on it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) has_heartbeats: bool,
+    #[serde(default, skip_serializing_if = "TenantProducers::is_empty")]
+    pub(super) tenant_producers: TenantProducers,
+    #[serde(skip)]
+    pub(super) facts: Facts,
 }
 
 /// The producers whose latest write to a source was `continued`. A clone shares their names.
@@ -165,8 +176,6 @@ impl Source {
         let end = Position(head.position.0 + batch.count as u64);
         let is_behind = self.holders.keep_out(&batch.header);
         let was_held = !self.holders.names.is_empty();
-        let as_it_is = Position(head.position.0 - self.unchanged)..=head.position;
-        let has_changed = batch.if_position.is_some_and(|position| !as_it_is.contains(&position));
         if let Some(idempotency_key) = &batch.header.idempotency_key {
             let producer = xxh3_128(idempotency_key.producer.as_bytes());
             let seq = idempotency_key.seq.saturating_add(batch.count as u64 - 1);
@@ -193,8 +202,15 @@ impl Source {
             if batch.is_consecutive && skips || !self.pipelines.admit(producer, batch.pipelined, !skips) {
                 return Ok(Reply::Conflict);
             }
-            if has_changed {
-                return Ok(Reply::Changed(head.position));
+            if let Some(refusal) = self.refusal(&batch, entry, *head)? {
+                return Ok(refusal);
+            }
+            if let Some(oldest) =
+                batch.tenant.as_ref().and_then(|it| self.tenant_producers.on_write(&it.name, producer))
+            {
+                self.producers.swap_remove(&oldest);
+                self.pipelines.on_write(oldest, None, None);
+                self.checkpoints.set(oldest, None);
             }
             let previous = self.producers.insert(producer, write);
             self.pipelines.on_write(producer, batch.pipelined, previous);
@@ -203,14 +219,25 @@ impl Source {
             if batch.header.continued && !was_held {
                 self.holders.rows_before = Arc::new(self.rows_by_relation());
             }
-        } else if has_changed {
-            return Ok(Reply::Changed(head.position));
+        } else if let Some(refusal) = self.refusal(&batch, entry, *head)? {
+            return Ok(refusal);
         }
         self.has_heartbeats |= batch.is_heartbeat;
         self.holders.bytes_behind += if is_behind { entry.len() as u64 } else { 0 };
         self.apply_transactions(&batch, entry, (*head, was_held), effects)?;
         (head.position, head.mark) = (end, self.marks.of(end));
         Ok(Reply::Written(end, head.mark))
+    }
+
+    /// Why a batch that is no retry does not apply to the rows as they are, if it does not.
+    fn refusal(&mut self, batch: &Preamble, entry: &[u8], head: Head) -> io::Result<Option<Reply>> {
+        let as_it_is = Position(head.position.0 - self.unchanged)..=head.position;
+        if batch.if_position.is_some_and(|position| !as_it_is.contains(&position)) {
+            return Ok(Some(Reply::Changed(head.position)));
+        }
+        let Some(tenant) = &batch.tenant else { return Ok(None) };
+        let exceeded = QuotaExceeded { quota: Quota::Facts, limit: tenant.facts };
+        Ok(self.exceeds_quota(tenant, batch, entry)?.then_some(Reply::QuotaExceeded(exceeded)))
     }
 
     fn declare(&mut self, table: RelationTable) -> Reply {
@@ -235,7 +262,7 @@ impl Source {
     }
 
     /// Applies a batch that begins at a head, and notes its stops.
-    fn apply_transactions(
+    pub(super) fn apply_transactions(
         &mut self,
         batch: &Preamble,
         entry: &[u8],
@@ -280,7 +307,10 @@ impl Source {
             let with_defaults = || self.table.get(relation).filter(|it| !it.defaults.is_empty());
             let (_, arity) = last.get_or_insert_with(|| (relation, with_defaults().map(Declaration::arity)));
             let table = (relation, batch.keys.get(&relation));
-            let changed = |sign, row: Row<'_>| effects.push(relation, sign, row);
+            let changed = |sign, row: Row<'_>| {
+                self.facts.note(sign, row);
+                effects.push(relation, sign, row);
+            };
             outcome = match arity {
                 Some(arity) => {
                     self.heap.change_if(table, sign, arity.trim(row), |old| arity.matches(row, old), changed)
@@ -294,6 +324,7 @@ impl Source {
 
     fn clear(&mut self, scope: &Scope, effects: &mut Effects) -> io::Result<()> {
         self.heap.clear_scope(scope, |row| {
+            self.facts.note(Sign::Delete, row);
             effects.push(scope.relation, Sign::Delete, row);
             effects.spill_if_large();
         })
@@ -311,6 +342,8 @@ impl Source {
             unchanged: self.unchanged,
             fence: self.fence,
             has_heartbeats: self.has_heartbeats,
+            tenant_producers: self.tenant_producers.clone(),
+            facts: Facts::default(),
         }
     }
 
@@ -374,7 +407,7 @@ impl Source {
 mod tests {
     use cutwater_protocol::log::{
         IdempotencyKey, Transaction,
-        batch::{Batch, BatchBuilder},
+        batch::{Batch, BatchBuilder, ByTenant},
     };
     use cutwater_rows::Value;
     use cutwater_runtime::simulated::SimulatedDisk;
@@ -436,6 +469,25 @@ mod tests {
             growth += piece.iter().map(|(_, changes)| changes.growth()).sum::<i64>();
         }
         assert_eq!(growth, -50);
+    }
+
+    #[test]
+    fn a_tenant_makes_the_source_forget_only_its_own_producer_that_has_been_silent_for_longest() {
+        let (mut source, mut head) = (Source::default(), Head::default());
+        let mut write = |tenant: &str, producer: u64, seq| {
+            let idempotency_key = Some(IdempotencyKey { producer: producer.to_string(), seq });
+            let batch = Batch::from(Transaction { idempotency_key, ..Default::default() });
+            let batch = batch.by_tenant(ByTenant { name: tenant.into(), facts: 0 }, |name| format!("{tenant}/{name}"));
+            source.apply(&batch.into_parts().1, &mut head, &mut Effects::default()).unwrap()
+        };
+        write("other", 0, 1);
+        for producer in 1..5000 {
+            write("busy", producer, 1);
+            write("busy", 0, producer);
+        }
+        let is_known = |name| source.latest_write(name).is_some();
+        assert_eq!(["other/0", "busy/0", "busy/1", "busy/4999"].map(is_known), [true, true, false, true]);
+        assert_eq!(source.producers.len(), 1 + 1024);
     }
 
     #[test]

@@ -282,7 +282,7 @@ impl Replica {
     ) {
         match request {
             Request::Write { batch, .. }
-                if batch.has_scoped_clear() && !self.is_indexed && self.rows > ROWS_INDEXED_AT_ONCE =>
+                if batch.needs_prefixes() && !self.is_indexed && self.rows > ROWS_INDEXED_AT_ONCE =>
             {
                 self.requests.command(io, reply_to, INDEXING_ENTRY.into())
             }

@@ -41,7 +41,7 @@ pub const ALONE_BACKLOG: usize = 1 << 15;
 
 /// The first byte of an entry.
 const TAG: u8 = 2;
-/// That of one which clears a relation. However small it is, applying it may take long.
+/// That of one which clears a relation, or is a tenant's. However small it is, applying it may take long.
 const CLEARING_TAG: u8 = 3;
 /// The size of one of the ends.
 const END_BYTES: usize = size_of::<u32>();
@@ -77,6 +77,15 @@ pub struct Pipelined {
     pub unanswered: u8,
 }
 
+/// The tenant whose own write a batch is. All that it changes begins with that name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ByTenant {
+    /// Its name.
+    pub name: String,
+    /// Its quota, as the gateway had it.
+    pub facts: u64,
+}
+
 /// A member of a [`Preamble`], as it is stored. New ones go at the end.
 #[derive(Serialize, Deserialize)]
 enum Attribute {
@@ -106,9 +115,11 @@ enum Attribute {
     Catalog(CatalogStamp),
     /// From format 12 on: the clears that are of no whole relation.
     ScopedClears(Vec<(usize, Scope)>),
+    /// From format 12 on.
+    Tenant(ByTenant),
 }
 
-/// Whether an entry of a source's log clears a relation.
+/// Whether an entry of a source's log may read many rows, as to clear a relation.
 pub fn is_clearing(entry: &[u8]) -> bool {
     entry.first() == Some(&CLEARING_TAG)
 }
@@ -142,6 +153,8 @@ pub struct Preamble {
     pub is_heartbeat: bool,
     /// The catalog by which its gateway has checked and encoded it. It applies only if that passes the fence. This is not read back, and a retry may differ.
     pub catalog: Option<CatalogStamp>,
+    /// It applies only within this tenant's quota. This is not read back, and a retry may have another quota.
+    pub tenant: Option<ByTenant>,
     /// Where the ends are. The transactions follow them.
     ends: Range<usize>,
 }
@@ -180,6 +193,7 @@ impl Preamble {
                 Attribute::Pipelined(place) => preamble.pipelined = Some(place),
                 Attribute::Heartbeat => preamble.is_heartbeat = true,
                 Attribute::Catalog(stamp) => preamble.catalog = Some(stamp),
+                Attribute::Tenant(tenant) => preamble.tenant = Some(tenant),
                 Attribute::Notes => preamble.has_notes = true,
                 Attribute::ChangesAlone => preamble.are_changes_alone = true,
                 Attribute::IfPosition(position) => preamble.if_position = Some(position),
@@ -192,7 +206,7 @@ impl Preamble {
     /// All of an entry that comes before the ends.
     fn encode(self) -> Vec<u8> {
         let Preamble { header, count, clears, keys, is_consecutive, is_release, instance, pipelined, .. } = self;
-        let mut front = vec![if clears.is_empty() { TAG } else { CLEARING_TAG }];
+        let mut front = vec![if clears.is_empty() && self.tenant.is_none() { TAG } else { CLEARING_TAG }];
         let Header { idempotency_key, follows, checkpoint, continued } = header;
         let (whole, scoped): (Vec<_>, Vec<_>) = clears.into_iter().partition(|(_, scope)| scope.is_whole());
         let whole = Vec::from_iter(whole.into_iter().map(|(by, scope)| (by, scope.relation)));
@@ -213,6 +227,7 @@ impl Preamble {
             self.is_heartbeat.then_some(Attribute::Heartbeat),
             self.catalog.map(Attribute::Catalog),
             (!scoped.is_empty()).then_some(Attribute::ScopedClears(scoped)),
+            self.tenant.map(Attribute::Tenant),
         ];
         put(&mut front, &(Vec::from_iter(attributes.into_iter().flatten()), count));
         front
@@ -380,9 +395,14 @@ impl Batch {
         self.preamble.has_notes && self.preamble.transactions(&self.entry).any(|(note, _)| note.alone)
     }
 
-    /// Whether it clears only some of a relation.
-    pub fn has_scoped_clear(&self) -> bool {
-        self.preamble.clears.iter().any(|(_, scope)| !scope.is_whole())
+    /// What its transactions clear.
+    pub fn clears(&self) -> impl Iterator<Item = &Scope> {
+        self.preamble.clears.iter().map(|(_, scope)| scope)
+    }
+
+    /// Whether applying it finds rows by their leading columns: to clear them, or to count a tenant's.
+    pub fn needs_prefixes(&self) -> bool {
+        self.preamble.tenant.is_some() || self.clears().any(|scope| !scope.is_whole())
     }
 
     /// See [`Preamble::if_position`].
@@ -404,6 +424,15 @@ impl Batch {
     /// The same batch, with each transaction that changes something counting as `alone`.
     pub fn with_changes_alone(self) -> Batch {
         self.with_preamble(Preamble { are_changes_alone: true, ..self.preamble.clone() })
+    }
+
+    /// The same batch as a tenant's own, under the name that its producer has in the log.
+    pub fn by_tenant(self, tenant: ByTenant, producer: impl FnOnce(&str) -> String) -> Batch {
+        let mut preamble = Preamble { tenant: Some(tenant), ..self.preamble.clone() };
+        if let Some(key) = &mut preamble.header.idempotency_key {
+            key.producer = producer(&key.producer);
+        }
+        self.with_preamble(preamble)
     }
 
     fn with_preamble(&self, preamble: Preamble) -> Batch {

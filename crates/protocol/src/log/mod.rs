@@ -40,7 +40,7 @@ pub const PAGE_BYTES: usize = cutwater_runtime::kib(256);
 /// A request to the leader of one log. A tenant is a name, or `Shard::OPERATOR`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    /// Appends to a source: [`Reply::Written`], [`Reply::Conflict`], [`Reply::Changed`] or [`Reply::TimedOut`].
+    /// Appends to a source: [`Reply::Written`], [`Reply::Conflict`], [`Reply::Changed`], [`Reply::TimedOut`] or [`Reply::QuotaExceeded`].
     Write {
         /// The source.
         source: SourceId,
@@ -248,7 +248,7 @@ pub enum Reply {
     Created(QueryId),
     /// The query was there already, with the same text.
     Same(QueryId),
-    /// The query is not registered, or the answer not saved.
+    /// The query is not registered, the answer not saved, or the batch not written.
     QuotaExceeded(QuotaExceeded),
     /// Nothing changed: the tenant has no query of this name.
     NoSuchQuery(String),
@@ -422,7 +422,7 @@ impl std::fmt::Display for Overload {
             Overload::Held => "the producers that hold this source (its `held_by`) must first end their transactions",
             Overload::OutOfTurn => "the write before this one in its `pipeline` has not come",
             Overload::Backlog => "transactions that are `alone` come faster than they can be given cuts",
-            Overload::Indexing => "the source is indexing its rows, for its first `clear` with `where`",
+            Overload::Indexing => "the source is indexing its rows, so that it can find those of one account",
             Overload::Fenced => "this gateway has yet to get a new revision or revocation",
             Overload::Undeclared => "the source's log has not declared the relations that this gateway has",
         })

@@ -73,12 +73,13 @@ impl Catalog {
         })
     }
 
-    /// As this version commits a network: a source needs a fence if that changes its `alone`, or removes it or a relation.
+    /// As this version commits a network: a source needs a fence if that changes its `alone`, closes it to tenants, or removes it or a relation.
     /// What a revision adds, an earlier gateway cannot write.
     pub(super) fn require_fences(&mut self, next: &Network) {
         let present = self.network().clone();
         for (index, (new, old)) in next.sources.iter().zip(&present.sources).enumerate() {
             if new.is_alone != old.is_alone
+                || old.is_open_to_tenants && !new.is_open_to_tenants
                 || new.is_removed && !old.is_removed
                 || !present.relations_lost_in(next, SourceId(index)).is_empty()
             {

@@ -189,6 +189,7 @@ impl SourceTable {
                 removed_relations,
                 is_removed,
                 is_alone,
+                is_open_to_tenants: checked.is_some_and(|source| source.is_open_to_tenants),
                 expect_every,
                 ..Source::default()
             }

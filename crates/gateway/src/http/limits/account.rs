@@ -27,6 +27,8 @@ const LARGE_READ_WINDOWS: usize = 2;
 const FREE_GROWN_BUFFERS: usize = 64;
 /// How many pages of a subject's listings or logs are fetched at a time. A page costs far more than the request for it.
 const PAGE_FETCHES: usize = 4;
+/// How many of a tenant's writes are at the logs at a time, where they take room that all share. It is two pipelines.
+const OWN_WRITES: usize = 32;
 /// So many members of a subscription count as one more request.
 const MEMBERS_PER_REQUEST: usize = 64;
 /// How much of a tenant's bodies is held at a time. Its rate does not bound that, as they may wait for minutes.
@@ -118,6 +120,7 @@ impl Accounts {
             read_windows: Windows::new(LARGE_READ_WINDOWS, quotas),
             grown_buffers: Windows::new(FREE_GROWN_BUFFERS, quotas),
             page_fetches: Semaphore::new(PAGE_FETCHES).into(),
+            own_writes: Semaphore::new(OWN_WRITES).into(),
             blocking_threads: Semaphore::new(1).into(),
         }
     }
@@ -139,6 +142,7 @@ pub(crate) struct Account {
     read_windows: Windows,
     grown_buffers: Windows,
     page_fetches: Arc<Semaphore>,
+    own_writes: Arc<Semaphore>,
     blocking_threads: Arc<Semaphore>,
 }
 
@@ -182,7 +186,12 @@ impl Account {
 
     /// Waits until the subject's rate allows work on all of a subscription's members. It counts as if the request had named them.
     pub(crate) async fn admit_members(&self, members: usize) -> Result<(), Refusal> {
-        match members / MEMBERS_PER_REQUEST {
+        self.admit_more(members / MEMBERS_PER_REQUEST).await
+    }
+
+    /// Counts a request as so many more.
+    pub(crate) async fn admit_more(&self, requests: usize) -> Result<(), Refusal> {
+        match requests {
             0 => Ok(()),
             requests => self.throttle(requests * REQUEST_BYTES).await,
         }
@@ -215,6 +224,13 @@ impl Account {
         let permit = self.page_permit().await;
         let fetch = request_token::scope(request_token::get(), fetch);
         tokio::spawn(fetch.inspect(|_| drop(permit))).await.expect("a panic ends the process")
+    }
+
+    /// The same for a tenant's write.
+    pub(crate) async fn send_own_write<T: Send + 'static>(&self, write: impl Future<Output = T> + Send + 'static) -> T {
+        let permit = self.own_writes.clone().acquire_owned().await.expect("it is never closed");
+        let write = request_token::scope(request_token::get(), write);
+        tokio::spawn(write.inspect(|_| drop(permit))).await.expect("a panic ends the process")
     }
 
     /// Waits until one more page may be fetched, which it may for as long as the permit is kept.

@@ -7,14 +7,17 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
-use cutwater_api::ErrorCode;
+use cutwater_api::{ErrorCode, Subject};
 use http_body_util::BodyExt;
 use tokio::{
     sync::{OwnedSemaphorePermit, SemaphorePermit},
     time::{error::Elapsed, timeout},
 };
 
-use super::{Account, account::Counted};
+use super::{
+    Account,
+    account::{Counted, SMALL_BODIES_BYTES},
+};
 use crate::Refusal;
 
 /// A body up to this size needs no reservation.
@@ -38,6 +41,16 @@ impl Account {
         let read = async {
             let room = self.small_room(body.size_hint().upper()).await;
             Ok(Bytes::from_owner(Counted(self.collect(body, SMALL_BYTES).await?.0, room)))
+        };
+        timeout(TIMEOUT, read).await.map_err(too_slow)?
+    }
+
+    /// The same for a tenant's write, which may take all of that room.
+    pub(crate) async fn read_own_write(&self, body: Body) -> Result<Bytes, Refusal> {
+        let read = async {
+            let most = body.size_hint().upper().unwrap_or(u64::MAX).min(SMALL_BODIES_BYTES as u64);
+            let room = self.small_bodies.clone().acquire_many_owned(most as u32).await.expect("it is never closed");
+            Ok(Bytes::from_owner(Counted(self.collect(body, SMALL_BODIES_BYTES).await?.0, room)))
         };
         timeout(TIMEOUT, read).await.map_err(too_slow)?
     }
@@ -82,7 +95,10 @@ impl Account {
             let Ok(bytes) = frame.into_data() else { continue };
             let length = check(collected.len() + bytes.len())?;
             self.throttle(bytes.len()).await?;
-            if declared.unwrap_or(length) > SMALL_BYTES && reservation.is_none() {
+            if declared.unwrap_or(length) > SMALL_BYTES
+                && reservation.is_none()
+                && !matches!(self.subject, Subject::Tenant(_))
+            {
                 // Boxed, or every request would carry the room for this wait.
                 reservation = Box::pin(self.reserve(most as u32)).await;
                 collected.reserve_exact(most - collected.len());

@@ -9,6 +9,7 @@ mod hosts;
 mod inside;
 mod metrics;
 mod openapi;
+mod own_facts;
 mod programs;
 mod queries;
 mod read;

@@ -24,7 +24,7 @@ use crate::http::{extract::Anonymous, problem};
                        listed here is refused, and so is a repeated one that is no array.",
     ),
     tags(
-        (name = "sources", description = "With the token of a source"),
+        (name = "sources", description = "With the token of a source. If that has a `tenant_column`, a tenant may write and read its own rows"),
         (name = "queries", description = "With the token of a tenant, or of the operator"),
         (name = "subscriptions", description = "The same. A token with the claim `subscription` may only read and acknowledge that"),
         (name = "revisions", description = "With the token of the operator"),

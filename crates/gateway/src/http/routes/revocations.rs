@@ -64,10 +64,14 @@ pub(super) async fn revoke(
     await_cut(&app, catalog.version).await?;
     // Only for the sake of new tokens that name no generation. By then the gateways that live also pass the fences.
     sleep_until(settled).await;
-    let can_use = |source| match &holder {
+    let can_use = |source: SourceId| match &holder {
         Subject::Source(own) => catalog.source_name(source) == Some(own),
         Subject::Operator => true,
-        Subject::Tenant(_) | Subject::Monitor => false,
+        Subject::Tenant(_) => {
+            catalog.network().sources.get(source.0).is_some_and(|it| it.is_open_to_tenants)
+                || catalog.pending_fence(source).is_some()
+        }
+        Subject::Monitor => false,
     };
     let unfenced = fence_sources(&app, &catalog, |source| can_use(source).then(|| catalog.stamp())).await;
     if unfenced.is_empty() { Ok(StatusCode::NO_CONTENT) } else { Err(unsure(&app, &catalog, &unfenced).await.into()) }

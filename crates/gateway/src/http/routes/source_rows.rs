@@ -6,12 +6,13 @@ use axum::{
     extract::{RawQuery, State},
     response::Response,
 };
-use cutwater_api::{ErrorCode, SourceRows, status::Column};
+use cutwater_api::{ErrorCode, SourceRows, Subject, status::Column};
 use cutwater_protocol::log::{RowsRequest, Scope};
-use cutwater_rows::{Arity, ChangesBuilder, Sign};
+use cutwater_rows::{Arity, ChangesBuilder, Row, Sign};
 use cutwater_topology::{SourceId, suggest};
 
 use super::{
+    own_facts,
     revisions::confirm_refusal,
     sources::{own_source, reader},
     status::describe_source_columns,
@@ -29,7 +30,7 @@ use crate::{
 
 /// Read a relation's rows
 ///
-/// They are those at one position, which includes every write that was acknowledged before. They come in no order.
+/// They are those at one position, which includes every write that was acknowledged before. They come in no order. A tenant gets its own.
 #[utoipa::path(
     get, path = "/v1/sources/{source}/relations/{relation}", tag = "sources",
     params(
@@ -57,8 +58,15 @@ pub(super) async fn read_rows(
             Refusal::new(ErrorCode::UnknownRelation, format!("`{name}` has no relation `{relation}`: {hint}"));
         return Err(confirm_refusal((&app, &reader.account), &seen, unknown).await);
     };
-    let scope = decode::scope_of_url(source, index, &query.unwrap_or_default())
+    let mut scope = decode::scope_of_url(source, index, &query.unwrap_or_default())
         .map_err(|why| Refusal::new(ErrorCode::BadRequest, why))?;
+    if let Subject::Tenant(tenant) = &reader.subject {
+        own_facts::open_source(seen.network(), &name)?;
+        if scope.is_whole() {
+            scope.prefix = Row::encode([tenant[..].into()]).into();
+        }
+        own_facts::check_scope(tenant, &scope)?;
+    }
     let (columns, mut encoder) = (describe_source_columns(&source.relations[index]), RowEncoder::default());
     encoder.set_json_columns(&source.relations[index].json_columns);
     let rows = Rows { source: id, scope, arity: source.arity(index), columns, front: Vec::new(), encoder, next: None };

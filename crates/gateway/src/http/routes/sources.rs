@@ -26,6 +26,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::{
+    own_facts,
     revisions::{confirm_refusal, latest_catalog},
     status::describe_relations,
 };
@@ -108,10 +109,14 @@ async fn write(
     source: SourceId,
     (body_kind, is_netted): (BodyKind, bool),
     redirect: RedirectCheck,
-    Caller { account, expiry, .. }: Caller,
+    Caller { account, expiry, subject }: Caller,
     body: Body,
 ) -> Result<Response, HttpError> {
-    let (mut body, _reservation) = account.read_body(body, BODY_BYTES).await?;
+    let tenant = if let Subject::Tenant(name) = &subject { Some(&**name) } else { None };
+    let (mut body, _reservation) = match tenant {
+        Some(_) => (Box::pin(account.read_own_write(body)).await?, None),
+        None => account.read_body(body, BODY_BYTES).await?,
+    };
     expiry.check()?;
     if let Some(redirect) = redirect.target(app, source, body_kind.endpoint()) {
         return Ok(redirect.into_response());
@@ -121,7 +126,9 @@ async fn write(
         body = Bytes::copy_from_slice(&body);
     }
     loop {
-        if let Some(response) = try_write(app, source, (body_kind, &body, is_netted), (&account, &expiry)).await? {
+        if let Some(response) =
+            try_write(app, source, (body_kind, &body, is_netted), (&account, &expiry, tenant)).await?
+        {
             return Ok(response);
         }
     }
@@ -132,16 +139,16 @@ async fn try_write(
     app: &Arc<AppState>,
     source: SourceId,
     (body_kind, body, is_netted): (BodyKind, &Bytes, bool),
-    (account, expiry): (&Arc<Account>, &Expiry),
+    (account, expiry, tenant): (&Arc<Account>, &Expiry, Option<&str>),
 ) -> Result<Option<Response>, HttpError> {
     // The write names this catalog to its log, so its token is checked by none that is earlier.
     let seen = app.catalog();
     expiry.check()?;
     let parsed = if body.len() <= INLINE_BYTES {
-        parse(&seen, source, body_kind, body)
+        parse(&seen, (source, tenant), body_kind, body)
     } else {
-        let (seen, body) = (seen.clone(), body.clone());
-        account.run_blocking(move || parse(&seen, source, body_kind, &body)).await
+        let (seen, body, tenant) = (seen.clone(), body.clone(), tenant.map(str::to_owned));
+        account.run_blocking(move || parse(&seen, (source, tenant.as_deref()), body_kind, &body)).await
     };
     let Write { batch, history, previous } = match parsed {
         Ok(write) => write,
@@ -152,6 +159,10 @@ async fn try_write(
             return Err(refusal);
         }
     };
+    if tenant.is_some() {
+        Box::pin(account.admit_more(own_facts::requests_in(&batch))).await?;
+        expiry.check()?;
+    }
     check_producer_is_named(app, source, &batch).await?;
     let has_last_seq = batch.header().idempotency_key.as_ref().is_some_and(|key| key.seq == u64::MAX);
     let batch = if has_last_seq { batch.into_release() } else { batch };
@@ -190,7 +201,12 @@ async fn try_write(
     }
     let count = batch.count() as u64;
     let waiting = (!batch.header().follows.is_empty()).then(|| batch.header().clone());
-    let (position, mark) = match app.role.call(Request::Write { source, batch }).await {
+    let (request, sender) = (Request::Write { source, batch }, tenant.map(|_| app.clone()));
+    let reply = match sender {
+        Some(app) => Box::pin(account.send_own_write(async move { app.role.call(request).await })).await,
+        None => app.role.call(request).await,
+    };
+    let (position, mark) = match reply {
         Reply::Written(position, mark) => (position, mark),
         Reply::Refused(refusal) if refusal == fenced() && app.catalog().version > seen.version => return Ok(None),
         other => return Err(explain_refusal(app, source, waiting, other.into_refusal()).await.into()),
@@ -205,12 +221,16 @@ async fn try_write(
 /// Reads a write. One that is refused only for what a revision has removed or closed comes with its refusal, as it may be a retry.
 fn parse(
     catalog: &Catalog,
-    source: SourceId,
+    (id, tenant): (SourceId, Option<&str>),
     body_kind: BodyKind,
     body: &[u8],
 ) -> Result<Write, (Refusal, Option<Box<Write>>)> {
-    let parse_by = |source: &Source| decode::parse((catalog.network(), Some(catalog.stamp())), source, body_kind, body);
-    let (closed, source) = (catalog.closed_relations(source), &catalog.network().sources[source.0]);
+    let parse_by = |source: &Source| {
+        let write = decode::parse((catalog.network(), Some(catalog.stamp())), source, body_kind, body)?;
+        let Some(tenant) = tenant else { return Ok(write) };
+        Ok(Write { batch: own_facts::own_batch(catalog.network(), id, tenant, write.batch)?, ..write })
+    };
+    let (closed, source) = (catalog.closed_relations(id), &catalog.network().sources[id.0]);
     let parsed = if source.is_removed {
         let why = format!("the source `{}` has been removed, and takes no writes", source.name);
         Err(Refusal::new(ErrorCode::UnknownSource, why))
@@ -279,8 +299,13 @@ pub(super) async fn read_producer(
     caller: Caller,
     PathParameter((name, producer)): PathParameter<(String, String)>,
 ) -> Result<Json<ProducerState>, HttpError> {
-    let source = own_source(&app, &reader(caller, &name), &name).await?;
-    match app.role.call(Request::LatestWrite { source, producer: producer.clone() }).await {
+    let reader = reader(caller, &name);
+    let source = own_source(&app, &reader, &name).await?;
+    match app
+        .role
+        .call(Request::LatestWrite { source, producer: own_facts::producer_of(&reader.subject, &producer) })
+        .await
+    {
         Reply::LatestWrite(Some(LatestWrite { seq, position, mark, earlier, checkpoint, continued })) => {
             let epoch = history::epoch(&app, source).await;
             let history = |position, mark| history::of(&app, epoch, source, position, mark);
@@ -346,6 +371,10 @@ pub(super) async fn read_log(
     QueryString(LogParameters { after, limit, cuts }): QueryString<LogParameters>,
 ) -> Result<Response, HttpError> {
     let reader = reader(caller, &name);
+    if let Subject::Tenant(_) = reader.subject {
+        let why = format!("the log has every tenant's rows, so this needs a token for `source:{name}`");
+        return Err(Refusal::new(ErrorCode::Forbidden, why).into());
+    }
     let source = own_source(&app, &reader, &name).await?;
     let (after, limit) = (Position(after.unwrap_or(0)), limit.unwrap_or(DEFAULT_LIMIT));
     let mut encoder = LogEncoder::new(app.catalog(), source, after);
@@ -363,12 +392,16 @@ pub(super) fn reader(caller: Caller, source: &str) -> Caller {
     }
 }
 
-/// The source of this name, if the caller's token is for it. Its log refuses a gateway that lacks a revocation.
+/// The source of this name, if the caller's token is for it, or is a tenant's that has [its own rows](own_facts) there. Its log refuses a gateway that lacks a revocation.
 pub(super) async fn own_source(
     app: &Arc<AppState>,
     Caller { subject, account, expiry }: &Caller,
     name: &str,
 ) -> Result<SourceId, HttpError> {
+    if let Subject::Tenant(_) = subject {
+        expiry.check()?;
+        return Ok(own_facts::open_source(&app.network(), name)?);
+    }
     if !matches!(subject, Subject::Source(own) if **own == *name) {
         return Err(Refusal::new(
             ErrorCode::Forbidden,
