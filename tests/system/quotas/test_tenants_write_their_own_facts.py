@@ -5,6 +5,7 @@ import uuid
 import cutwater
 import pytest
 from harness import Cluster
+from harness.archives import Archive
 from harness.steps import apply
 
 NETWORK = """sources.db = { schema = "db.dl", tenant_column = "t", keys.setting = ["t", "name"] }
@@ -84,3 +85,18 @@ def test_the_quota_bounds_what_a_write_leaves_and_outlasts_a_restart():
                 producer.write(insert=waivers("a", "1"))
             producer.write(clear=own("a"), insert=waivers("a", "1"))
             assert client.source_rows("db", "waiver").rows == [("a", "1")]
+
+
+def test_an_archive_replays_scoped_clears_and_refusals_alike():
+    with Cluster(FILES) as cluster:
+        archive = Archive(cluster)
+        archive.start()
+        archive.catch_up()
+        assert write(cluster, "a", insert=waivers("a", *"123")) is None
+        assert write(cluster, "b", insert=waivers("b", "1")) is None
+        assert write(cluster, "b", insert=waivers("b", *"2345")) == "too_many_facts"
+        cluster.write("db", clear=own("a"), insert=waivers("a", "4"))
+        archive.catch_up()
+        restored, _ = archive.restore("--as-copy")
+        with restored:
+            assert sorted(restored.ok("operator", "GET", f"{DB}/relations/waiver")["rows"]) == [["a", "4"], ["b", "1"]]

@@ -237,6 +237,7 @@ impl Replica {
     pub(crate) fn may_sleep(&self, me: NodeId, silent: &[NodeId]) -> bool {
         let is_settled = |mate: &NodeId| silent.contains(mate) || self.comparison.is_settled_with(*mate);
         !self.is_in_doubt()
+            && !self.row_reads.are_kept()
             && self.boundaries.as_ref().is_some_and(|boundaries| self.head() <= boundaries.latest())
             && self.group.members.other_than(me).iter().all(is_settled)
     }

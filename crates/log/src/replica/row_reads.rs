@@ -90,6 +90,11 @@ impl RowReads {
         !self.waiting.is_empty()
     }
 
+    /// Whether some will have to expire.
+    pub(super) fn are_kept(&self) -> bool {
+        !self.kept.is_empty()
+    }
+
     /// Those for the next task.
     pub(super) fn take(&mut self) -> Vec<RowRead> {
         self.waiting.drain(..self.waiting.len().min(PAGES_PER_TASK)).collect()
