@@ -50,7 +50,8 @@ def test_only_the_matching_rows_are_cleared_and_read():
         cluster.write("db")
         assert cluster.ok("operator", "POST", "/v1/ask", supposed)["queries"][0]["delete"] == [["ab"]]
 
-        for where in ({}, {"region": 2}, {"account": 7}, {"account": None}, dict(zip(found.columns, given[1]))):
+        with_default = dict(zip(found.columns, given[1], strict=True))
+        for where in ({}, {"region": 2}, {"account": 7}, {"account": None}, with_default):
             assert cluster.call(*WRITE, {"clear": clear(**where)})[0] == 400, where
         for parameters in ("region=2", "acount=a", "account=a&account=ab", "account=a&region=two"):
             assert cluster.call("source:db", "GET", f"/v1/sources/db/relations/rule?{parameters}")[0] == 400, parameters

@@ -325,7 +325,7 @@ fn a_monitor_reads_the_status_and_the_metrics_and_nothing_else() {
 #[test]
 fn the_document_names_every_request_of_the_interface() {
     let operations = DOCUMENT["paths"].as_object().unwrap().values().map(|item| item.as_object().unwrap().len());
-    assert_eq!(operations.sum::<usize>(), 50);
+    assert_eq!(operations.sum::<usize>(), 51);
     assert_eq!(call("", "GET /readyz", ""), (200, "ready\n".into()));
 }
 

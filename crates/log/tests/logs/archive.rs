@@ -111,7 +111,7 @@ fn write(cluster: &mut Cluster, source: SourceId) {
     });
     match kind {
         0 => transactions[0].inserts.push((2, padding(cluster.world.rng().i64(0..3), 1_500_000))),
-        1 => transactions[0].clears.push(2),
+        1 => transactions[0].clears.push(2.into()),
         2 | 3 => {
             let mut batch = BatchBuilder::default();
             // So many that their cuts have several times.
