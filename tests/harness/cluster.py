@@ -216,11 +216,13 @@ class Cluster:
         url: str | None = None,
         timeout: float = 40,
         token: str | None = None,
+        accept: str | None = None,
     ) -> Response:
         """One request as the subject `who`. The gateway at `url` answers it itself. Without that, any gateway does."""
         token = token or (who and self.token(who))
         headers = {"Content-Type": "text/plain" if isinstance(body, str) else "application/json"}
         headers |= {"Authorization": f"Bearer {token}"} if token else {}
+        headers |= {"Accept": accept} if accept else {}
         # A gateway that has been paused may redirect writes, but not a browser's.
         headers |= {"Origin": "null"} if url and method == "POST" else {}
         text = json.dumps(body) if isinstance(body, dict) else body
@@ -229,7 +231,7 @@ class Cluster:
         connection.request(method, target, text.encode() if isinstance(text, str) else text, headers)
         response = cast(Response, connection.getresponse())
         if response.status == 307:
-            return self.send(who, method, target, body, response.getheader("Location"), timeout, token)
+            return self.send(who, method, target, body, response.getheader("Location"), timeout, token, accept)
         response.target, response.may_be_shed = target, lambda: self._has_shed_since(began)
         response.reopen = lambda target: self.open(who, method, target, url=url, timeout=timeout, token=token)
         return response
