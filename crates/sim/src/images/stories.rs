@@ -2,10 +2,13 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cutwater_gateway::{Request, WatchStart};
+use cutwater_gateway::{Reply, Request, WatchStart};
 use cutwater_plan::Constant;
 use cutwater_program::{ImageCounts, ProgramNode};
-use cutwater_protocol::Position;
+use cutwater_protocol::{
+    Position,
+    log::{IdempotencyKey, Transaction},
+};
 use cutwater_rows::{ChangesBuilder, Sign, Value};
 use cutwater_runtime::{Disk, Fatal, NodeId, simulated::World};
 use cutwater_topology::{Placement, ProgramId, Publisher, SourceId};
@@ -13,10 +16,10 @@ use test_case::test_case;
 
 use crate::{
     cluster::Cluster,
-    failures::tests::write,
     random_network::{COLUMNS, Program, RandomNetwork, View},
     restarts::{ask, first_event, rows},
     scenario::fail_on_timeout,
+    writer::encode,
 };
 
 const RETENTION: Duration = Duration::from_secs(2);
@@ -56,8 +59,15 @@ impl Story {
         fail_on_timeout(&self.cluster, "the story does not go on");
         let link = [a, b].map(str::to_owned);
         let is_new = !self.links.borrow_mut().remove(&link) && self.links.borrow_mut().insert(link);
-        write(&self.cluster, if is_new { Sign::Insert } else { Sign::Delete }, &[["t", a, b]]).await;
-        self.position.update(|position| position + 1);
+        let (sign, seq) = (if is_new { Sign::Insert } else { Sign::Delete }, self.position.get() + 1);
+        let rows = encode(sign, &[(0, ["t", a, b].map(|it| Constant::Symbol(it.into())).into())], [0, 1]);
+        let (inserts, deletes) = if is_new { (rows, Vec::new()) } else { (Vec::new(), rows) };
+        // It is sent again after a restart, and must take one position.
+        let idempotency_key = Some(IdempotencyKey { producer: "story".into(), seq });
+        let batch = Transaction { idempotency_key, inserts, deletes, ..Transaction::default() }.into();
+        let reply = ask(&self.cluster, Request::Write { source: SourceId(0), batch }).await;
+        assert!(matches!(reply, Reply::Written(Position(at), ..) if at == seq), "write {seq} gets {reply:?}");
+        self.position.set(seq);
     }
 
     async fn check_answer(&self) {
