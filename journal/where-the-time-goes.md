@@ -74,3 +74,5 @@ So the machines mostly waited, and for packets of their own making. What to chan
 
 ## Which coordination costs what
 Which of the pace, the readers' timeouts, the relay's heartbeat, the standbys' batches and the servers' turns make those packets, and what does each cost in the wait? Only these machines have such a network.
+
+With longer timeouts the false alarms end, but most packets stay. Which links carry those, and which phases are then the longest?
