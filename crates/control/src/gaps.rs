@@ -31,7 +31,7 @@ use std::{
 
 use cutwater_protocol::{
     Attempt, Cut, Epoch, GapNotice, Gaps,
-    report::{Cause, Failure, Report},
+    report::{Cause, Failure, Notice, Report},
 };
 use cutwater_runtime::{Instant, Io, Link, NodeId};
 use cutwater_sequencer::{Begins, Cuts};
@@ -262,10 +262,9 @@ impl GapKeeper {
                 is_proposed || self.verdicts.iter().any(|(subject, it)| subject.0 == program && it.failure().is_some());
             let waits = may_fail || io.unsent(link) >= UNSENT_BYTES;
             if !waits {
-                io.send(
-                    link,
-                    &GapNotice { delay: self.delays.remove(&link.peer), ..notice(program, epoch, cuts, catalog) },
-                );
+                let notice =
+                    GapNotice { delay: self.delays.remove(&link.peer), ..notice(program, epoch, cuts, catalog) };
+                io.send(link, &Notice::Gaps(notice.into()));
             }
             waits
         });

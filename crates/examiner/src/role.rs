@@ -280,7 +280,7 @@ impl Role for Examiner {
             (Service::Stream, true, event) if self.cuts.owns(link) => self.cuts.handle(io, link, event)?,
             (Service::Stream, true, event) => self.waits().for_each(|wait| wait.handle(io, link, &event)),
             (Service::Log, true, event) => self.logs.handle(io, link, event)?,
-            (Service::Report, true, event) => self.reporter.handle(link, &event),
+            (Service::Report, true, event) => _ = self.reporter.handle(io, link, &event)?,
             _ => io.close(link),
         }
         Ok(())

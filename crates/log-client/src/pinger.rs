@@ -63,12 +63,20 @@ impl Pinger {
         let is_calm = self.replicas.iter().any(|(_, pings)| pings.has_had_answer() && pings.is_calm());
         for (dialer, pings) in &mut self.replicas {
             dialer.dial(io);
+            pings.set_slack(self.slack + io.slack());
             if let Some(link) = dialer.link().filter(|_| pings.tick(self.due, io.now())) {
                 io.send(link, &Ping { is_well, is_calm });
             }
         }
         self.silent_ticks = self.silent_ticks.map(|ticks| ticks.saturating_add(1));
         self.due = if io.now() < self.due + INTERVAL { self.due } else { io.now() } + INTERVAL;
+    }
+
+    /// The longest round trip since the last call, of the middle one of the replicas. One that has not answered counts as the fastest.
+    pub fn take_round_trip(&mut self) -> Duration {
+        let mut times = Vec::from_iter(self.replicas.iter_mut().map(|(_, pings)| pings.take_longest()));
+        times.sort();
+        times[times.len() / 2]
     }
 
     /// Whether every replica that is up has been answering late for a while, and still is.

@@ -2,8 +2,11 @@
 //!
 //! Reports go to all three replicas, so that a new leader knows as much as the old one did.
 
-use cutwater_protocol::report::{INTERVAL, Report};
-use cutwater_runtime::{Event, Instant, Io, Link, ReconnectingLink, Service, encode};
+use cutwater_protocol::{
+    GapNotice,
+    report::{INTERVAL, Notice, Report},
+};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, ReconnectingLink, Service, decode, encode};
 use cutwater_topology::{Catalog, Publisher};
 
 /// No report is queued behind this many bytes that a replica has not taken.
@@ -36,13 +39,18 @@ impl Reporter {
         self.expedite();
     }
 
-    /// Takes an event on a link of `Service::Report` that this node dialed.
-    pub fn handle(&mut self, link: Link, event: &Event) {
-        if let Event::Closed = event
-            && let Some(replica) = self.replicas.iter_mut().find(|replica| replica.link() == Some(link))
-        {
-            replica.on_closed();
+    /// Takes an event on a link of `Service::Report` that this node dialed. Returns a program's gaps, if it brings those.
+    pub fn handle(&mut self, io: &mut dyn Io, link: Link, event: &Event) -> Result<Option<GapNotice>, Fatal> {
+        match event {
+            Event::Received(message) => match decode(message)? {
+                Notice::Gaps(notice) => return Ok(Some(*notice)),
+                Notice::Slack(slack) => io.set_slack(slack),
+            },
+            Event::Closed => {
+                self.replicas.iter_mut().filter(|it| it.link() == Some(link)).for_each(|it| it.on_closed())
+            }
         }
+        Ok(None)
     }
 
     /// Closes its links, so that whatever comes on one from now on follows the next report.
@@ -70,6 +78,7 @@ impl Reporter {
                 build: io.build(),
                 cpu_wait: io.cpu_wait(),
                 cpu_time: io.cpu_time(),
+                slack: io.slack(),
                 ..report()
             };
             let report = encode(&report);

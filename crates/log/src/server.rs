@@ -589,7 +589,7 @@ impl Role for LogServer {
                     cutter.controller.on_closed(link);
                 }
             }
-            (Service::Report, true, _) => self.reporter.handle(link, &event),
+            (Service::Report, true, _) => _ = self.reporter.handle(io, link, &event)?,
             (Service::Doubts, ..)
                 if let Event::Received(asker) = &event
                     && (self.peers.is_confirmed() || self.peers.cluster() == decode(asker)?) =>

@@ -29,7 +29,7 @@ use cutwater_protocol::{
     Cut, Epoch, GapNotice, Gaps, Tenants,
     report::{self, Failure},
 };
-use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
+use cutwater_runtime::{Fatal, Instant, Io, Link};
 use cutwater_stream::{Inlet, Stream};
 
 use crate::{
@@ -108,12 +108,7 @@ struct FirstNotice {
 
 impl OwnGaps {
     /// A deposed leader's notice may come late. But after a restore, which closes every link, cuts do go back.
-    pub(crate) fn handle(&mut self, link: Link, event: Event, worker: u32) -> Result<(), Fatal> {
-        let Event::Received(message) = event else {
-            self.link.take_if(|known| *known == link);
-            return Ok(());
-        };
-        let notice: GapNotice = decode(&message)?;
+    pub(crate) fn on_notice(&mut self, link: Link, notice: GapNotice, worker: u32) {
         let is_late = self.notice.as_ref().is_some_and(|known| (notice.epoch, notice.cut) < (known.epoch, known.cut));
         if !(is_late && self.link.is_some()) {
             if self.first_cut(notice.epoch).is_none_or(|first| notice.cut < first) {
@@ -123,7 +118,10 @@ impl OwnGaps {
             self.awaited = notice.delay.as_ref().map(|it| (it.epoch, it.cut)).or(self.awaited);
             (self.notice, self.link) = (Some(notice), Some(link));
         }
-        Ok(())
+    }
+
+    pub(crate) fn on_closed(&mut self, link: Link) {
+        self.link.take_if(|known| *known == link);
     }
 
     /// `None` until they are known. Those of a later epoch do no harm to a copy that is about to hear of it, and stop.

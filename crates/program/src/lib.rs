@@ -575,8 +575,11 @@ impl ProgramNode {
             }
             (Service::Relay, true) => _ = self.inlet.on_relay_event(io, &self.relays.handle(link, event)?)?,
             (Service::Report, true) => {
-                self.reporter.handle(link, &event);
-                self.own_gaps.handle(link, event, self.setup.kind.partition().index)?;
+                match self.reporter.handle(io, link, &event)? {
+                    Some(notice) => self.own_gaps.on_notice(link, notice, self.setup.kind.partition().index),
+                    None if matches!(event, Event::Closed) => self.own_gaps.on_closed(link),
+                    None => {}
+                }
                 // A worker may have been well past the cut at which another has failed.
                 if self.setup.kind.partition() == Partition::WHOLE {
                     self.own_gaps.check(self.outlet.stream_mut(self.publisher))?;

@@ -8,7 +8,7 @@ use cutwater_runtime::{Build, Incarnation};
 use cutwater_topology::{Publisher, RevisionId, SourceId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Cut, Epoch, Position, Tenants};
+use crate::{Cut, Epoch, GapNotice, Position, Tenants};
 
 /// The time between two reports.
 pub const INTERVAL: Duration = Duration::from_secs(1);
@@ -68,9 +68,22 @@ pub struct Report {
     pub cpu_wait: cutwater_runtime::CpuWait,
     /// Its [`Clock::cpu_time`](cutwater_runtime::Clock::cpu_time), likewise. With the wait, it is what the node costs its host.
     pub cpu_time: Duration,
+    /// The [slack](cutwater_runtime::Transport::slack) that it has, likewise. The leader answers if that is to change.
+    pub slack: Duration,
+    /// A gateway's longest round trip to the cut log since its last report, at the middle one of the three replicas.
+    pub round_trip: Option<Duration>,
     /// Named numbers for `/metrics`, such as `undefined_expressions_total`. A name that ends in `_total` only rises.
     /// Nothing is decided by them.
     pub counters: Vec<(String, u64)>,
+}
+
+/// What the cut log's leader says on the same link.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Notice {
+    /// To a program's copy: its gaps.
+    Gaps(Box<GapNotice>),
+    /// The [slack](cutwater_runtime::Transport::slack) that the node is to have.
+    Slack(Duration),
 }
 
 /// A hold on the floor, for a subscriber that catches up.

@@ -322,8 +322,8 @@ impl QueryEvaluator {
             Service::Stream if link.dialed => self.inputs.handle(io, link, event, self.tenants.applied())?,
             Service::Relay if link.dialed => self.inputs.handle_relay(io, link, event)?,
             Service::Log if link.dialed => self.registry_client.handle(io, link, event)?,
-            Service::Report if link.dialed => self.reporter.handle(link, &event),
             Service::Transfer => self.twins.handle(io, link, event)?,
+            Service::Report if link.dialed => _ = self.reporter.handle(io, link, &event)?,
             Service::Watch => self.watches.handle(link, event, &mut self.tenants)?,
             _ => io.close(link),
         }

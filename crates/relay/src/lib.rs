@@ -42,7 +42,7 @@ impl Role for Relay {
         match (link.service, link.dialed) {
             (Service::Relay, false) => self.tracker.handle(io, link, event)?,
             (Service::Stream, true) => self.cuts.handle(io, link, event)?,
-            (Service::Report, true) => self.reporter.handle(link, &event),
+            (Service::Report, true) => _ = self.reporter.handle(io, link, &event)?,
             _ => io.close(link),
         }
         Ok(())

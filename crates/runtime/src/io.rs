@@ -168,6 +168,12 @@ pub trait Transport {
 
     /// A hint for a link that the peer dialed: whether what is sent on it need not wake the peer, as another node is sure to.
     fn set_quiet(&mut self, _link: Link, _is_quiet: bool) {}
+
+    /// How much longer than usual a peer is to be waited for, as the whole cluster is slow at present.
+    fn slack(&self) -> Duration;
+
+    /// Changes that. It is zero when the process starts.
+    fn set_slack(&mut self, slack: Duration);
 }
 
 /// Files.

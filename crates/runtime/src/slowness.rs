@@ -23,6 +23,8 @@ const FORGOTTEN_AFTER: u32 = 8;
 #[derive(Clone, Debug)]
 pub struct Pings {
     limit: Duration,
+    /// The longest that an answer has taken, since that was last asked.
+    longest: Duration,
     /// When the unanswered one was due to be sent.
     unanswered: Option<Instant>,
     /// `None` before the first answer.
@@ -34,7 +36,23 @@ pub struct Pings {
 impl Pings {
     /// For a peer whose answers may take `slack` longer than usual.
     pub fn new(slack: Duration) -> Pings {
-        Pings { limit: LATE + slack, unanswered: None, last_answer_was_late: None, late_ticks: 0 }
+        Pings {
+            limit: LATE + slack,
+            longest: Duration::ZERO,
+            unanswered: None,
+            last_answer_was_late: None,
+            late_ticks: 0,
+        }
+    }
+
+    /// Changes that slack.
+    pub fn set_slack(&mut self, slack: Duration) {
+        self.limit = LATE + slack;
+    }
+
+    /// The longest that an answer has taken since the last call.
+    pub fn take_longest(&mut self) -> Duration {
+        std::mem::take(&mut self.longest)
     }
 
     /// Notes how the peer is doing, and says whether to send it a ping. That is timed from when it was `due`.
@@ -60,6 +78,7 @@ impl Pings {
     pub fn hear_answer(&mut self, now: Instant) {
         if let Some(since) = self.unanswered.take() {
             self.last_answer_was_late = Some(now - since > self.limit);
+            self.longest = self.longest.max(now - since);
         }
     }
 

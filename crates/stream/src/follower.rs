@@ -126,8 +126,9 @@ pub(crate) struct Follower {
     pub(crate) route: Route,
     /// The preferred one first.
     copies: Vec<CopyLink>,
-    /// What the layout adds to every silence and grace.
+    /// What is added to every silence and grace, and the layout's part of that.
     slack: Duration,
+    least_slack: Duration,
     /// The copy that is being read, or that is to be tried next.
     current: usize,
     subscribed: bool,
@@ -221,6 +222,7 @@ impl Follower {
             gone: vec![None; input.copies.len()],
             copies: input.copies.into_iter().map(CopyLink::new).collect(),
             slack: input.slack,
+            least_slack: input.slack,
             current: 0,
             subscribed: false,
             used_credit: 0,
@@ -453,6 +455,8 @@ impl Follower {
 
     /// Subscribes after `frontier` if there is no subscription, or a better one to be had. Returns whether it did.
     pub(crate) fn resubscribe(&mut self, io: &mut dyn Io, frontier: Frontier) -> bool {
+        self.slack = self.least_slack + io.slack();
+        self.route.slack = self.slack;
         if self.is_surveying(io) {
             return false;
         }

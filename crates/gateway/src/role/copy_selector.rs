@@ -49,10 +49,8 @@ pub(crate) struct CopySelector {
     best: usize,
     /// Until when that stays the best, for the watches that have moved there.
     stay_until: Instant,
-    /// `SILENCE_TIMEOUT` and `GRACE_BEATS`, each with the layout's slack.
-    silence_timeout: Duration,
-    grace_beats: usize,
-    slack: Duration,
+    /// What is added to every timeout and grace.
+    pub(crate) slack: Duration,
     quiet: Quiet,
     /// The copy that has stalled, until its penalty is over.
     stalled: Option<usize>,
@@ -91,8 +89,6 @@ impl CopySelector {
             copies: (0..copies).map(|_| None).collect(),
             best: 0,
             stay_until: Instant::START,
-            silence_timeout: SILENCE_TIMEOUT + slack,
-            grace_beats: GRACE_BEATS + slack.div_duration_f32(HEARTBEAT).ceil() as usize,
             slack,
             quiet: Quiet::new(Instant::NEVER, None),
             stalled: None,
@@ -113,7 +109,7 @@ impl CopySelector {
             return Instant::NEVER;
         };
         let due = (best.received + HEARTBEAT + OVERDUE).max(self.quiet.next_probe) + self.slack;
-        if due - self.quiet.since < self.silence_timeout { due } else { Instant::NEVER }
+        if due - self.quiet.since < SILENCE_TIMEOUT + self.slack { due } else { Instant::NEVER }
     }
 
     /// They have been.
@@ -132,13 +128,12 @@ impl CopySelector {
 
     /// A heartbeat has come.
     pub(crate) fn receive(&mut self, copy: usize, now: Instant, heartbeat: Heartbeat) {
+        let grace = GRACE_BEATS + self.slack.div_duration_f32(HEARTBEAT).ceil() as usize;
         let heartbeats = self.copies[copy].get_or_insert(Heartbeats { received: now, count: 0, leads: Vec::new() });
         heartbeats.received = now;
         heartbeats.count += 1;
-        heartbeats.leads.push(Lead { progress: heartbeat, deadline: heartbeats.count + self.grace_beats });
-        if heartbeats.leads.len() > self.grace_beats + 1 {
-            heartbeats.leads.remove(0);
-        }
+        heartbeats.leads.push(Lead { progress: heartbeat, deadline: heartbeats.count + grace });
+        heartbeats.leads.drain(..heartbeats.leads.len().saturating_sub(grace + 1));
         self.stalled.take_if(|_| !self.penalty.is_in_force(now));
         self.choose();
     }
@@ -160,12 +155,12 @@ impl CopySelector {
 
     /// Whether a copy is busy, paused, cut off or dead, rather than merely behind. Leaving it between events costs nothing.
     pub(crate) fn is_silent(&self, copy: usize) -> bool {
-        self.is_silent_for(copy, self.silence_timeout)
+        self.is_silent_for(copy, SILENCE_TIMEOUT + self.slack)
     }
 
     /// Whether a copy is not worth waiting for even within an event, when leaving it costs the client its stream.
     pub(crate) fn is_lost(&self, copy: usize) -> bool {
-        self.is_silent_for(copy, self.silence_timeout + LOSS_TIMEOUT)
+        self.is_silent_for(copy, SILENCE_TIMEOUT + self.slack + LOSS_TIMEOUT)
     }
 
     /// The first of the copies that are least behind. It changes only with `receive` and `disconnect`.

@@ -6,7 +6,10 @@
 //! When the tenants are divided anew, the old and the new evaluators run side by side for a while. Both give the same diffs, so a
 //! watch goes over as it would to another copy.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use cutwater_protocol::watch::{Reached, Reply, Request, Subscription, TenantKey, WatchId, Watermark};
 use cutwater_runtime::{Instant, Io, Link, NodeId, ReconnectingLink, Service};
@@ -58,6 +61,7 @@ pub(super) enum FailoverReason {
 
 pub(super) struct Evaluators {
     shards: u32,
+    slack: Duration,
     evaluators: BTreeMap<Shard, Evaluator>,
     /// The shard of each copy, and which copy it is.
     nodes: BTreeMap<NodeId, (Shard, usize)>,
@@ -101,6 +105,7 @@ impl Evaluators {
     pub(super) fn new(layout: &Layout) -> Self {
         let mut evaluators = Evaluators {
             shards: 0,
+            slack: layout.slack,
             evaluators: BTreeMap::new(),
             nodes: BTreeMap::new(),
             next_id: 0,
@@ -244,6 +249,7 @@ impl Evaluators {
         self.latest = latest;
         let mut next = Instant::NEVER;
         for Evaluator { copies, selector, .. } in self.evaluators.values_mut() {
+            selector.slack = self.slack + io.slack();
             if copies[selector.best()].watches.is_empty() {
                 continue;
             }

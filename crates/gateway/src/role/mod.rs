@@ -371,7 +371,10 @@ impl Gateway {
         }
         let now = io.now();
         let (is_rebuilding, is_stopping) = (!self.has_discovered_all, self.shedder.stopping_since.is_some());
-        self.reporter.poll(io, || Report { is_rebuilding, is_stopping, ..self.shared.report(now) })
+        self.reporter.poll(io, || {
+            let round_trip = Some(self.shedder.pinger.take_round_trip());
+            Report { is_rebuilding, is_stopping, round_trip, ..self.shared.report(now) }
+        })
     }
 
     /// Ends all watches when cuts stop coming. Returns the deadline for the next cut.
@@ -526,7 +529,7 @@ impl Role for Gateway {
             Service::Watch => self.watches.handle(io, &mut self.shared, link, event)?,
             Service::Examine => self.examinations.handle(io, &mut self.shared, link, event)?,
             Service::Profile => self.profiles.handle(io, &mut self.shared, link, event)?,
-            Service::Report => self.reporter.handle(link, &event),
+            Service::Report => _ = self.reporter.handle(io, link, &event)?,
             Service::Ping => self.shedder.pinger.handle(io.now(), link, event)?,
             Service::Waiting => self.stoppage.handle(link, event)?,
             Service::Replication

@@ -97,7 +97,7 @@ impl Role for TestClient {
         if link.service == Service::Log {
             self.client.handle(io, link, event)?;
         } else if link.service == Service::Report {
-            self.reporter.handle(link, &event);
+            self.reporter.handle(io, link, &event)?;
         } else if let Some(reader) = self.readers.iter_mut().find(|reader| reader.inlet.owns(link)) {
             if reader.inlet.handle(io, link, event).is_err() {
                 *reader = Reader::new(reader.log, reader.replica);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cutwater_protocol::{Lineage, Marks};
 use cutwater_rows::{ChangesBuilder, Sign};
-use cutwater_runtime::{Role, simulated::World};
+use cutwater_runtime::{Event, Role, simulated::World};
 use cutwater_stream::{Delta, Input, Outlet};
 use cutwater_topology::{Catalog, Definition, Layout, Network, NodeKind, Placement, Publisher};
 

@@ -84,6 +84,7 @@ pub struct Config {
 /// Runs one role.
 pub struct Process {
     links: Links,
+    slack: Duration,
     incarnation: Incarnation,
     build: Build,
     disk: Arc<FileDisk>,
@@ -137,6 +138,7 @@ impl Process {
         let random = fastrand::Rng::with_seed(getrandom::u64().map_err(io::Error::other)?);
         Ok(Process {
             links,
+            slack: Duration::ZERO,
             incarnation,
             build,
             disk,
@@ -296,6 +298,14 @@ impl Transport for Process {
 
     fn set_quiet(&mut self, link: Link, is_quiet: bool) {
         self.links.set_quiet(link, is_quiet);
+    }
+
+    fn slack(&self) -> Duration {
+        self.slack
+    }
+
+    fn set_slack(&mut self, slack: Duration) {
+        self.slack = slack;
     }
 }
 

@@ -50,6 +50,7 @@ pub(super) struct Machine {
     pub(super) catalog_check: Option<CatalogCheck>,
     /// What its process has [vouched for](Io::vouch_for).
     pub(super) vouched: Option<u64>,
+    pub(super) slack: Duration,
     /// The machines whose name leads this one to their twin.
     pub(super) dials_twins: BTreeSet<NodeId>,
     pub(super) disk: Arc<SimulatedDisk>,
@@ -95,6 +96,7 @@ impl Machine {
             addresses: AddressBook::default(),
             catalog_check: None,
             vouched: None,
+            slack: Duration::ZERO,
             dials_twins: BTreeSet::new(),
             disk: Arc::new(SimulatedDisk::new(rng.u64(..))),
             note: Vec::new(),
@@ -178,6 +180,14 @@ impl Transport for SimulatedIo<'_> {
 
     fn vouch_for(&mut self, digest: Option<u64>) {
         self.machine.vouched = digest;
+    }
+
+    fn slack(&self) -> Duration {
+        self.machine.slack
+    }
+
+    fn set_slack(&mut self, slack: Duration) {
+        self.machine.slack = slack;
     }
 
     fn forget_addresses(&mut self) {

@@ -39,7 +39,7 @@ pub(crate) struct Route {
     /// How long before that notice the inputs had stalled, if that is why it came.
     stalled_for: Duration,
     penalty: Penalty,
-    slack: Duration,
+    pub(crate) slack: Duration,
 }
 
 impl Route {
@@ -94,7 +94,7 @@ impl Route {
     /// The most that the cuts were apart, if so long has passed since the last was heard of. A reader sleeps only while they flow.
     pub(crate) fn interval(&mut self, passed: Duration) -> Duration {
         let has_slept = std::mem::take(&mut self.has_slept) || self.asleep_since.is_some();
-        if has_slept && passed <= LONGEST_SLEEP { passed.min(HEARTBEAT) } else { passed }
+        if has_slept && passed <= LONGEST_SLEEP + self.slack { passed.min(HEARTBEAT) } else { passed }
     }
 
     /// How old the progress of the relay's last notice was.

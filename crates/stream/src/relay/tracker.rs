@@ -4,7 +4,7 @@
 //! and longer for a node that sleeps. That is woken once its inputs have stood still for a heartbeat, with or without news.
 //! Only the latest watermark of a subscription is kept, so memory does not grow behind a node that lags or does not read.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use cutwater_protocol::Cut;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, decode_positional};
@@ -46,6 +46,7 @@ struct Flow {
     advanced_at: Instant,
     /// Since when they have done so at least once in each heartbeat.
     since: Instant,
+    heartbeat: Duration,
 }
 
 #[derive(Default)]
@@ -188,11 +189,13 @@ impl Tracker {
             has_news |= watermark != notified;
             is_withdrawn |= watermark.is_none() && notified.is_some();
         }
-        node.flow.note(now, reached);
-        let heartbeat = if node.idle_after.is_some() { node.notified_at + HEARTBEAT } else { now };
+        // Readers have all of the slack, so half is left for the notice's way.
+        let slack = io.slack() / 2;
+        node.flow.note(now, reached, HEARTBEAT + slack);
+        let heartbeat = if node.idle_after.is_some() { node.notified_at + node.flow.heartbeat } else { now };
         let mut due = match has_news {
             true if is_withdrawn || reached > node.notified.max(node.answered) => now,
-            _ if node.sleeps => node.flow.stalls_at().min(node.notified_at + SLEEP),
+            _ if node.sleeps => node.flow.stalls_at().min(node.notified_at + SLEEP + slack),
             false => Instant::NEVER,
             true => node.due.min(heartbeat.max(now + node.inputs.linger)),
         };
@@ -228,14 +231,15 @@ impl Node {
             notified: Cut(0),
             notified_at: now,
             sleeps: false,
-            flow: Flow { reached: Cut(0), advanced_at: now, since: now },
+            flow: Flow { reached: Cut(0), advanced_at: now, since: now, heartbeat: HEARTBEAT },
             due: Instant::NEVER,
         }
     }
 }
 
 impl Flow {
-    fn note(&mut self, now: Instant, reached: Cut) {
+    fn note(&mut self, now: Instant, reached: Cut, heartbeat: Duration) {
+        self.heartbeat = heartbeat;
         if std::mem::replace(&mut self.reached, reached) < reached {
             self.since = if now < self.stalls_at() { self.since } else { now };
             self.advanced_at = now;
@@ -243,11 +247,11 @@ impl Flow {
     }
 
     fn stalls_at(&self) -> Instant {
-        self.advanced_at + HEARTBEAT
+        self.advanced_at + self.heartbeat
     }
 
     /// A standby's batch is over sooner, and so is no flow.
     fn is_steady(&self, now: Instant) -> bool {
-        now < self.stalls_at() && self.advanced_at >= self.since + 2 * HEARTBEAT
+        now < self.stalls_at() && self.advanced_at >= self.since + 2 * self.heartbeat
     }
 }
