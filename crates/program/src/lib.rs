@@ -30,7 +30,7 @@ mod tenant_trials;
 mod tenants;
 mod trial;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cutwater_engine::{Patience, Share, Turn};
 use cutwater_log_client::Reporter;
@@ -42,7 +42,7 @@ use cutwater_rows::Partition;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, deferral::Deferral};
 use cutwater_store::parallel::Parallelism;
 use cutwater_stream::{Arrival, Delta, Inlet, Input, Outlet, Payload, Policy, RelayClient, Scopes, Selection, Stream};
-use cutwater_topology::{Audience, Catalog, Network, NodeKind, Program, Publisher, Span};
+use cutwater_topology::{Audience, Catalog, Network, NodeKind, Program, ProgramId, Publisher, Span};
 
 pub use self::images::{ImageCounts, Imaging, discard_images};
 use self::{
@@ -83,8 +83,8 @@ pub struct ProgramNode {
     images: Option<Box<Images>>,
     deferral: Deferral,
     outlet: Outlet,
-    /// The relay that it reads through, if any.
-    relay: Option<NodeId>,
+    /// Its relay, through which it reads the logs, and those of the programs that it reads.
+    relay_of: BTreeMap<ProgramId, NodeId>,
     relays: RelayClient,
     reporter: Reporter,
     own_gaps: OwnGaps,
@@ -170,7 +170,7 @@ impl ProgramNode {
     pub fn new(io: &mut dyn Io, catalog: Arc<Catalog>, me: NodeId) -> Result<Self, Fatal> {
         let (layout, kind) = (&catalog.layout, catalog.layout.node(me).kind.clone());
         let NodeKind::Program { program, copy, .. } = kind else { panic!("{me:?} is no program") };
-        let relay = catalog.relays_by_program(copy).remove(&program);
+        let relay_of = catalog.relays_for(program, copy);
         let network = catalog.network_of(program).expect("a program that has nodes");
         let is_superseded = catalog.is_superseded(program);
         let (publisher, span) = (Publisher::Program(program), catalog.span(program));
@@ -225,7 +225,7 @@ impl ProgramNode {
             images: None,
             deferral: Deferral::default(),
             outlet,
-            relay,
+            relay_of,
             relays: RelayClient::new(RELAY_LINGER),
             reporter: Reporter::new(&catalog).with_jitter(),
             own_gaps: OwnGaps::default(),
@@ -506,8 +506,11 @@ impl ProgramNode {
 
     /// Keeps its relay, and those of its readers, up to date.
     fn tell_relays(&mut self, io: &mut dyn Io) {
-        let relay = self.relay.filter(|_| self.cut.is_some() && !self.is_finished);
-        self.relays.route(io, [&mut self.inlet], |_| relay);
+        let is_relayed = self.cut.is_some() && !self.is_finished;
+        self.relays.route(io, [&mut self.inlet], |input| match (input, self.publisher) {
+            (Publisher::Program(id), _) | (_, Publisher::Program(id)) if is_relayed => self.relay_of.get(&id).copied(),
+            _ => None,
+        });
         let idle_after = self.idle_after();
         self.relays.poll(io, Some(&mut self.outlet), idle_after);
     }

@@ -72,7 +72,7 @@ impl Reconfigure for ProgramNode {
         if let NodeKind::Program { program, copy, .. } = self.setup.kind
             && catalog.program(program).is_some()
         {
-            self.relay = catalog.relays_by_program(copy).remove(&program).or(self.relay);
+            self.relay_of.extend(catalog.relays_for(program, copy));
             (self.span, self.is_superseded) = (catalog.span(program), catalog.is_superseded(program));
             self.set_priority(io);
         }

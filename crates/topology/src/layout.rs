@@ -249,7 +249,8 @@ impl Layout {
                 NodeKind::Query { shard, copy } => ((2, None, Some(shard)), copy),
                 NodeKind::Program { program, copy, .. } => ((3, Some(Publisher::Program(program)), None), copy),
                 NodeKind::Examiner => ((4, None, None), id.0),
-                NodeKind::Relay { index, copy } => ((5 + index, None, None), copy),
+                // No relay stands in for another.
+                NodeKind::Relay { copy, .. } => ((5 + id.0, None, None), copy),
             };
             families.entry(family).or_default().entry(copy).or_default().push(id);
         }
@@ -269,16 +270,17 @@ impl Layout {
     /// The copies of a stream, in the order in which `reader` would rather read them.
     ///
     /// A copy reads the same copy of each program, so that one slow node delays only one of the ways to a tenant.
+    /// A log server that lacks the cut log reads its first replica, which leads if it can, and so has each cut soonest.
     /// Other readers spread over the copies, and take one in their own zone if there is one.
     pub fn copies_for(&self, reader: NodeId, publisher: Publisher) -> Vec<NodeId> {
         let mut copies = self.copies(publisher);
-        let count = copies.len();
+        let (count, is_log_server) = (copies.len(), matches!(self.node(reader).kind, NodeKind::Log { .. }));
         if let (NodeKind::Program { copy, .. } | NodeKind::Query { copy, .. }, Publisher::Program(_)) =
             (&self.node(reader).kind, publisher)
         {
             let workers = self.node(copies[0]).kind.partition().of as usize;
             copies.rotate_left(copy * workers % count);
-        } else {
+        } else if publisher != Publisher::Cuts || !is_log_server || copies.contains(&reader) {
             let first = copies.iter().position(|&copy| copy == reader).unwrap_or(reader.0 % count);
             copies.rotate_left(first);
             copies.sort_by_key(|&copy| !self.are_near(reader, copy));

@@ -28,7 +28,7 @@ impl Catalog {
         let gateways = (self.wanted_gateways.unwrap_or(0) as usize).saturating_sub(layout.gateways().len());
         let is_unbuilt = |&shards: &u32| layout.nodes.values().all(|node| node.kind.shards() != Some(shards));
         let shards = layout.wanted_shards.filter(is_unbuilt).unwrap_or(0) as usize;
-        let relays = self.all_revisions().next_back().map_or(0, |latest| latest.network.wanted_relays());
+        let relays = self.all_revisions().next_back().map_or(0, |latest| layout.wanted_relays(&latest.network));
         let copies = layout.evaluators(Shard::Operator).len();
         let nodes = gateways + copies * (shards + relays.saturating_sub(layout.relays(0).len()));
         layout.open_files_needed() + FILES_PER_NODE * nodes as u64

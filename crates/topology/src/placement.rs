@@ -174,7 +174,7 @@ impl Layout {
             (Layout::number(placer.finish(placement.port)?), placement.hosts.iter().map(member).collect());
         let mut next_node = nodes.len();
         let mut layout = Layout { nodes, shards: counts.shards as u32, slack, hosts, wanted_shards: None };
-        layout.add_relays(network, network.wanted_relays(), &mut next_node)?;
+        layout.add_relays(network, layout.wanted_relays(network), &mut next_node)?;
         Ok(layout)
     }
 }

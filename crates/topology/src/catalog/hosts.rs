@@ -182,7 +182,7 @@ impl Catalog {
 
     /// Adds the relays that the network lacks, as it has grown or began with an earlier version. `None` if there are none.
     pub fn add_relays(&self) -> Option<Result<Catalog, PlacementError>> {
-        let wanted = self.network().wanted_relays();
+        let wanted = self.layout.wanted_relays(self.network());
         (self.layout.relays(0).len() < wanted).then(|| {
             let mut next = self.next();
             Arc::make_mut(&mut next.layout).add_relays(self.network(), wanted, &mut next.past.next.node)?;

@@ -449,7 +449,7 @@ impl Catalog {
     /// processes are spared most changes.
     pub fn concerns(&self, earlier: &Catalog, node: NodeId) -> bool {
         let NodeKind::Program { program, copy, .. } = self.layout.node(node).kind else { return true };
-        let relay = |catalog: &Catalog| catalog.relays_by_program(copy).remove(&program);
+        let relay = |catalog: &Catalog| catalog.relays_for(program, copy);
         let has_moved = |(id, old): (NodeId, &Node)| {
             self.layout.nodes.get(&id).is_some_and(|new| new.incarnation != old.incarnation)
         };
