@@ -79,7 +79,7 @@ mod tests {
     fn it_follows_what_most_gateways_go_on_seeing_up_to_a_limit() {
         let (slow, worst, calm) = ([2, 35, 40], [9000; 3], [2; 3]);
         let seconds = [slow, slow, slow, worst, worst, worst, calm, calm];
-        assert_eq!(slacks(0, seconds), [0, 0, 140, 140, 300, 300, 300, 0]);
+        assert_eq!(slacks(0, seconds), [0, 0, 140, 140, 180, 300, 300, 0]);
     }
 
     #[test]

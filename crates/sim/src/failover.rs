@@ -122,3 +122,20 @@ fn no_diff_takes_over_500_ms_when_a_zone_is_cut_off() {
     };
     assert_within(SECOND / 2, (0..6).map(wait).collect());
 }
+
+#[test]
+fn timeouts_grow_while_all_nodes_are_slow_and_not_while_one_is() {
+    let cluster = &start(0);
+    let slacks_after = |slow: &[NodeId], delay| {
+        let mut world = cluster.world();
+        slow.iter().for_each(|&node| world.delay_messages(node, Duration::from_millis(delay)));
+        world.run_for(20 * SECOND);
+        Vec::from_iter(cluster.nodes().into_iter().map(|node| world.slack(node)))
+    };
+    for node in cluster.nodes() {
+        assert_eq!(slacks_after(&[node], 100).into_iter().max(), Some(Duration::ZERO));
+        slacks_after(&[node], 0);
+    }
+    assert!(slacks_after(&cluster.nodes(), 20).into_iter().min() >= Some(Duration::from_millis(160)));
+    assert_eq!(slacks_after(&cluster.nodes(), 0).into_iter().max(), Some(Duration::ZERO));
+}

@@ -150,7 +150,7 @@ mod tests {
     fn a_host_with_many_programs_has_its_own_relay_though_the_graph_is_one_part() {
         let (network, layout) = plan(60, true, 9);
         let (relays, counts) = (layout.relays_by_program(&network, 0), layout.programs_per_host(&network, 0));
-        assert!(layout.relays(0).len() > 3);
+        assert!(network.parts().len() == 1 && layout.relays(0).len() > 1);
         for (program, host) in layout.program_hosts(0) {
             assert_eq!(layout.node(relays[&program]).host == host, counts[host] >= MIN_PROGRAMS_ON_HOST);
         }

@@ -195,6 +195,11 @@ impl World {
         self.nodes[node.0].role.is_none()
     }
 
+    /// The [slack](crate::Transport::slack) of a node's process.
+    pub fn slack(&self, node: NodeId) -> Duration {
+        self.nodes[node.0].machine.slack
+    }
+
     /// How many times a node's process has ended.
     pub fn deaths(&self, node: NodeId) -> u64 {
         self.nodes[node.0].machine.deaths
