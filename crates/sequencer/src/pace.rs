@@ -49,7 +49,8 @@ const INTERVAL_FIFTHS: u32 = 2;
 const BEATS: u32 = 4;
 const LONGEST_BEAT: Duration = Duration::from_millis(2);
 
-/// A cut may wait for CPU as long as that interval, over all its hops. The interval grows by this many times the rest.
+/// A cut may wait for CPU as long as the shortest interval, over all its hops. The interval grows by this many times the rest.
+/// A longer allowance under load would let a full machine take more cuts than one that is not yet known to be loaded.
 const SLOWDOWN: u32 = 4;
 /// A node that moves rebuilds its state, which delays diffs by more than a rest of this length does.
 const WORTH_MOVES: Duration = Duration::from_millis(20);
@@ -149,8 +150,8 @@ impl Pace {
 
     /// The least time between two cuts in the long run, at present.
     pub(super) fn interval(&self) -> Duration {
-        let (by_load, wait) = (self.by_load(), self.reported.least().max(self.own.least()));
-        (by_load + wait.saturating_sub(by_load) * SLOWDOWN).min(*self.bounds.end())
+        let (shortest, wait) = (*self.bounds.start(), self.reported.least().max(self.own.least()));
+        (shortest + wait.saturating_sub(shortest) * SLOWDOWN).max(self.by_load()).min(*self.bounds.end())
     }
 
     /// The interval if no cut waits for CPU.
@@ -253,6 +254,21 @@ mod tests {
         let ms = Duration::from_millis;
         assert_eq!(intervals(Aim::Wait(ms(50))), [1, 1, 1, 1, 1, 8, 8, 16, 1]);
         assert_eq!([Aim::Wait(ms(0)), Aim::Pace(ms(7))].map(intervals), [[1; 9], [7; 9]]);
+    }
+
+    #[test]
+    fn a_shortage_slows_a_loaded_cluster_no_less_than_any_other() {
+        let ms = Duration::from_millis;
+        let interval = |load, wait| {
+            let mut pace = Pace { loaded: ms(16), ..Pace::within(ms(3)..=ms(48)) };
+            for now in [0, 1, 2].map(|reviews| Instant::START + report::INTERVAL * reviews) {
+                pace.review_load(now, || ms(load));
+                pace.review(now, || ms(wait));
+            }
+            pace.interval().as_millis()
+        };
+        assert_eq!([0, 5, 10, 16].map(|wait| interval(0, wait)), [3, 11, 31, 48]);
+        assert_eq!([0, 5, 10, 16].map(|wait| interval(9000, wait)), [16, 16, 31, 48]);
     }
 
     const CALM: (f64, f64) = (0.075, 3.0);
