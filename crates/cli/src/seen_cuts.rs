@@ -8,14 +8,14 @@
 //! turns, and each is synced before the other is written. So whatever a loss of power tears, the last that was synced stays.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
     fs, io,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     thread,
     time::{Duration, Instant},
@@ -39,6 +39,9 @@ const SLOTS: usize = 3;
 const BLOCK_BYTES: usize = 4096;
 /// A busy gateway would otherwise keep a core writing its file.
 const WRITE_INTERVAL: Duration = Duration::from_millis(2);
+/// While no answer waits for them, its writes are this far apart in the long run. After a lull, a second's worth come sooner.
+const UNHURRIED_INTERVAL: Duration = Duration::from_millis(20);
+const UNHURRIED_BURST: Duration = Duration::from_secs(1);
 /// A log's writes are kept for so many ancestries. Only the log servers can tell which of those the cluster has gone on with.
 const ANCESTRIES: usize = 3;
 
@@ -152,6 +155,7 @@ pub struct Recorder {
     unwritten: Arc<Mutex<Notes>>,
     /// That serial, as of the last sync.
     synced: Arc<AtomicU64>,
+    is_hurried: Arc<AtomicBool>,
     writer: Arc<Saver<()>>,
 }
 
@@ -230,15 +234,23 @@ impl Recorder {
             Ok(())
         })?;
         let (slot, news) = (RefCell::new(SlotWriter { path, notes: Notes::default(), file: None }), unwritten.clone());
+        let is_hurried = Arc::new(AtomicBool::new(true));
+        let (hurry, turn) = (is_hurried.clone(), Cell::new(Instant::now()));
         let writer = start_thread(move |()| {
             let new = news.lock().expect("no thread panics").take();
             let number = new.serial;
             syncer.save_later((slot.borrow_mut().add(new)?, number));
-            thread::sleep(WRITE_INTERVAL);
+            thread::sleep(pause(&turn, Instant::now(), hurry.load(Ordering::Relaxed)));
             Ok(())
         })?;
-        Ok(Recorder { unwritten, synced, writer })
+        Ok(Recorder { unwritten, synced, is_hurried, writer })
     }
+}
+
+/// How long to pause after a write. `turn` is when the next would be due, had none come ahead of its turn.
+fn pause(turn: &Cell<Instant>, now: Instant, is_hurried: bool) -> Duration {
+    turn.set(if is_hurried { now } else { turn.get().max(now) + UNHURRIED_INTERVAL });
+    (turn.get() - now).saturating_sub(UNHURRIED_BURST).max(WRITE_INTERVAL)
 }
 
 impl Witness for Recorder {
@@ -254,6 +266,10 @@ impl Witness for Recorder {
 
     fn synced(&self) -> u64 {
         self.synced.load(Ordering::Acquire)
+    }
+
+    fn set_hurried(&self, is_hurried: bool) {
+        self.is_hurried.store(is_hurried, Ordering::Relaxed);
     }
 }
 
@@ -304,6 +320,23 @@ mod tests {
     use cutwater_topology::SourceId;
 
     use super::*;
+
+    #[test]
+    fn only_a_lasting_stream_of_notes_that_nobody_awaits_is_written_less_often() {
+        let mut now = Instant::now();
+        let turn = Cell::new(now);
+        let mut pauses = |lull, count, is_hurried| {
+            now += Duration::from_secs(lull);
+            let all = (0..count).map(|_| {
+                let pause = pause(&turn, now, is_hurried);
+                now += pause;
+                pause
+            });
+            all.max().unwrap()
+        };
+        assert_eq!([pauses(0, 50, false), pauses(0, 500, false)], [WRITE_INTERVAL, UNHURRIED_INTERVAL]);
+        assert_eq!([pauses(2, 50, false), pauses(0, 500, true)], [WRITE_INTERVAL; 2]);
+    }
 
     #[test]
     fn slots_of_many_blocks_leave_each_other_whole() {

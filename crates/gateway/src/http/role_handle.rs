@@ -128,6 +128,7 @@ impl RoleDriver {
     fn send_replies(&mut self, now: Instant) {
         // The notes of a cluster's only host would go back with its logs.
         let has_other_hosts = self.gateway.catalog().layout.hosts.len() > 1;
+        self.witness.set_hurried(has_other_hosts);
         let mut send = |request_id: RequestId, reply| {
             self.outboxes[(request_id.0 >> SERIAL_BITS) as usize].replies.push((request_id, reply));
         };

@@ -20,6 +20,9 @@ pub trait Witness: Send + Sync {
 
     /// The number up to which the notes are durable. The gateway's process is woken when that rises.
     fn synced(&self) -> u64;
+
+    /// Says whether answers wait for the notes. If none does, a long stream of them may be written in fewer batches.
+    fn set_hurried(&self, is_hurried: bool);
 }
 
 /// Answers of type `T`. They need no limit of their own, as each is for a request that has been admitted.
