@@ -34,7 +34,7 @@ impl Cutter {
 
     pub(crate) fn on_report(&mut self, now: Instant, link: Link, report: Report, dispatcher: &CutDispatcher) {
         if !self.controller.is_outdated(link.peer, &report) {
-            self.sequencer.on_report(now, link.peer, &report);
+            self.sequencer.on_report(now, link.peer, &report, |progress| dispatcher.lag(progress));
             self.controller.on_report(
                 now,
                 link,

@@ -14,7 +14,7 @@ use cutwater_runtime::{CpuWait, Instant, NodeId};
 use cutwater_topology::{Layout, Network, NodeKind, Publisher};
 
 /// A report counts for this long.
-const FRESH: Duration = Duration::from_secs(3);
+pub(super) const FRESH: Duration = Duration::from_secs(3);
 /// One in so many of a stage's hosts count. The very busiest alone would let one bad machine slow a thousand.
 const BUSIEST_SHARE: usize = 8;
 /// The latest report is one part in so many of a node's cost.

@@ -18,20 +18,24 @@ mod pace;
 pub mod positional;
 mod silence;
 mod stops;
+mod transit;
 
 use std::{collections::VecDeque, time::Duration};
 
 pub use clocks::{Clocks, own_clock};
 pub use cuts::{Begins, CutEntry, Cuts, ProgramGaps, head_of};
 use cutwater_log_client::cut_follower::slot;
-use cutwater_protocol::{BranchId, Cause, Cut, EntryId, Epoch, Head, Offer, Stop, report::Report};
+use cutwater_protocol::{
+    BranchId, Cause, Cut, EntryId, Epoch, Head, Offer, Stop,
+    report::{Progress, Report},
+};
 use cutwater_runtime::{Instant, Io, NodeId};
 use cutwater_topology::{Catalog, Publisher, SourceId};
 pub use pace::Aim;
 use silence::Silence;
 pub use silence::{Expectation, Expectations};
 
-use self::{contention::Contention, pace::Pace, stops::Stops};
+use self::{contention::Contention, pace::Pace, stops::Stops, transit::Transit};
 
 /// So many ordinary cuts may be proposed and not yet applied. Beyond that, a slow disk makes cuts fewer and not later.
 const MAX_IN_FLIGHT: usize = 8;
@@ -73,6 +77,7 @@ pub struct Sequencer {
     pace: Pace,
     silence: Silence,
     contention: Contention,
+    transit: Transit,
     /// The entry of the last cut that was proposed here, and the heads, the time and the catalog that those of its term have named.
     proposed: EntryId,
     proposed_heads: Vec<Head>,
@@ -98,6 +103,7 @@ impl Sequencer {
             silence: Silence::default(),
             pace,
             contention,
+            transit: Transit::default(),
             proposed: EntryId::default(),
             proposed_heads: Vec::new(),
             proposed_time: 0,
@@ -115,6 +121,7 @@ impl Sequencer {
         let (network, layout) = (catalog.network(), &catalog.layout);
         self.silence.reconfigure(network);
         self.contention.reconfigure(network, layout);
+        self.transit.reconfigure(layout);
         self.pace.reconfigure(Pace::new(self.aim, network, layout));
     }
 
@@ -150,9 +157,12 @@ impl Sequencer {
         self.observed.get(slot(log)).copied().unwrap_or_default()
     }
 
-    /// Adapts the pace to a node's use of CPU, and its waits for it.
-    pub fn on_report(&mut self, now: Instant, node: NodeId, report: &Report) {
+    /// Adapts the pace to a node's use of CPU, its waits for that, and its `lag`: how much older than the latest cut the first is that it
+    /// has yet to reach.
+    pub fn on_report(&mut self, now: Instant, node: NodeId, report: &Report, lag: impl FnOnce(Progress) -> Duration) {
         self.contention.on_report(now, node, report);
+        self.transit.on_report(now, node, report.progress, lag);
+        self.pace.review_lag(now, || self.transit.lag(now));
         self.pace.review(now, || self.contention.on_path(now));
         self.pace.review_load(now, || self.contention.load(now));
     }

@@ -11,6 +11,9 @@
 //! is back as soon as the queues have gone. A slow link, a slow disk or a large cut is no such wait.
 //!
 //! The nodes' reports take seconds to show a shortage, by when a storm is over. So the leader also goes by its own waits.
+//!
+//! Cuts also queue where no thread waits for CPU, as for packets. So under load the interval grows until no more than about two are
+//! [on their way](super::transit) at once. If it is only distance that delays them, that adds at most half to a wait.
 
 use std::{
     ops::{Range, RangeInclusive},
@@ -52,6 +55,10 @@ const LONGEST_BEAT: Duration = Duration::from_millis(2);
 /// A cut may wait for CPU as long as the shortest interval, over all its hops. The interval grows by this many times the rest.
 /// A longer allowance under load would let a full machine take more cuts than one that is not yet known to be loaded.
 const SLOWDOWN: u32 = 4;
+/// Under load, so many cuts may be on their way to the evaluators.
+const IN_TRANSIT: u32 = 2;
+/// The interval for that at most doubles in a review, and falls by one part in so many. If it fell at once, the queue would be back.
+const DECAY_PARTS: u32 = 4;
 /// A node that moves rebuilds its state, which delays diffs by more than a rest of this length does.
 const WORTH_MOVES: Duration = Duration::from_millis(20);
 /// The leader looks at its own waits this often, and at the other nodes' as often as they report.
@@ -88,12 +95,15 @@ pub(super) struct Pace {
     loads: Reviews<2>,
     reported: Reviews<3>,
     own: Reviews<2>,
+    /// How long cuts have taken to the evaluators, and the interval that follows from it.
+    transits: Reviews<3>,
+    by_transit: Duration,
     last: Option<Instant>,
     /// When the next cut would be due, had none come ahead of its turn.
     turn: Instant,
 }
 
-/// How long a cut has waited for CPU, or how much of it the cluster has taken, by each of the last so many reviews.
+/// How long a cut has waited, or how much CPU the cluster has taken, by each of the last so many reviews.
 struct Reviews<const COUNT: usize> {
     waits: [Duration; COUNT],
     period: Duration,
@@ -105,12 +115,15 @@ impl<const COUNT: usize> Reviews<COUNT> {
         Reviews { waits: [Duration::ZERO; COUNT], period, next: Instant::START }
     }
 
-    fn review_if_due(&mut self, now: Instant, contention: impl FnOnce() -> Duration) {
-        if now >= self.next {
+    /// Returns whether it was.
+    fn review_if_due(&mut self, now: Instant, contention: impl FnOnce() -> Duration) -> bool {
+        let is_due = now >= self.next;
+        if is_due {
             self.next = now + self.period;
             self.waits.rotate_right(1);
             self.waits[0] = contention();
         }
+        is_due
     }
 
     fn least(&self) -> Duration {
@@ -145,19 +158,25 @@ impl Pace {
     fn within(bounds: RangeInclusive<Duration>) -> Self {
         let (reported, own) = (Reviews::every(report::INTERVAL), Reviews::every(OWN_REVIEW));
         let (loaded, loads) = (*bounds.start(), Reviews::every(report::INTERVAL));
-        Pace { bounds, loaded, loads, reported, own, last: None, turn: Instant::START }
+        let (transits, by_transit) = (Reviews::every(report::INTERVAL), Duration::ZERO);
+        Pace { bounds, loaded, loads, reported, own, transits, by_transit, last: None, turn: Instant::START }
     }
 
     /// The least time between two cuts in the long run, at present.
     pub(super) fn interval(&self) -> Duration {
         let (shortest, wait) = (*self.bounds.start(), self.reported.least().max(self.own.least()));
-        (shortest + wait.saturating_sub(shortest) * SLOWDOWN).max(self.by_load()).min(*self.bounds.end())
+        let by_waits = shortest + wait.saturating_sub(shortest) * SLOWDOWN;
+        by_waits.max(self.by_load()).max(self.by_transit).min(*self.bounds.end())
     }
 
     /// The interval if no cut waits for CPU.
     fn by_load(&self) -> Duration {
-        let share = self.loads.least().saturating_sub(LOADS.start).div_duration_f64(LOADS.end - LOADS.start);
-        *self.bounds.start() + (self.loaded - *self.bounds.start()).mul_f64(share.min(1.0))
+        *self.bounds.start() + (self.loaded - *self.bounds.start()).mul_f64(self.load())
+    }
+
+    /// From 0 under a light load to 1.
+    fn load(&self) -> f64 {
+        self.loads.least().saturating_sub(LOADS.start).div_duration_f64(LOADS.end - LOADS.start).min(1.0)
     }
 
     /// Whether cuts have for seconds been held so far apart, for want of CPU, that nodes should move.
@@ -182,6 +201,17 @@ impl Pace {
     /// The same, for what [its own waits](super::contention::Contention::by_own_waits) suggest.
     pub(super) fn review_own(&mut self, now: Instant, contention: impl FnOnce() -> Duration) {
         self.own.review_if_due(now, contention);
+    }
+
+    /// The same, for the evaluators' [lag](super::transit::Transit::lag). That is none while at most one cut is on its way.
+    pub(super) fn review_lag(&mut self, now: Instant, lag: impl FnOnce() -> Duration) {
+        let interval = self.interval();
+        let transit = || Some(lag()).filter(|lag| !lag.is_zero()).map_or(Duration::ZERO, |lag| lag + interval);
+        if self.transits.review_if_due(now, transit) {
+            let wanted = (self.transits.least() / IN_TRANSIT).mul_f64(self.load());
+            let least = self.by_transit - self.by_transit / DECAY_PARTS;
+            self.by_transit = wanted.min(2 * interval).min(*self.bounds.end()).max(least);
+        }
     }
 
     /// When the next cut is due, given whether any log has moved since the last.
@@ -269,6 +299,36 @@ mod tests {
         };
         assert_eq!([0, 5, 10, 16].map(|wait| interval(0, wait)), [3, 11, 31, 48]);
         assert_eq!([0, 5, 10, 16].map(|wait| interval(9000, wait)), [16, 16, 31, 48]);
+    }
+
+    /// The interval in each second, from 16 ms at the start, of a cluster that takes so many cores. The function gives the milliseconds
+    /// that a cut takes to the evaluators, by the second and the interval.
+    fn with_transit(cores: u64, seconds: u32, transit: impl Fn(u32, u128) -> u128) -> Vec<u128> {
+        let mut pace = Pace::within(Duration::from_millis(16)..=Duration::from_millis(150));
+        let second = |second| {
+            let (now, interval) = (Instant::START + report::INTERVAL * second, pace.interval().as_millis());
+            let lag = (transit(second, interval) / interval).saturating_sub(1) * interval;
+            pace.review_load(now, || Duration::from_secs(cores));
+            pace.review_lag(now, || Duration::from_millis(lag as u64));
+            interval
+        };
+        (0..seconds).map(second).collect()
+    }
+
+    #[test]
+    fn cuts_that_queue_for_anything_slow_a_loaded_cluster_until_they_no_longer_do() {
+        let congested = |_, interval| if interval < 30 { 600 } else { 120 };
+        let intervals = with_transit(9, 30, congested);
+        assert!(intervals[3..].iter().all(|interval| (30..=64).contains(interval)), "{intervals:?}");
+        assert_eq!(with_transit(1, 30, congested), [16; 30], "a light load");
+    }
+
+    #[test]
+    fn a_storms_lag_leaves_the_pace_as_it_is_and_a_longer_one_slows_it_only_for_a_while() {
+        let lasting =
+            |seconds: u32| with_transit(9, 20, |second, _| if (2..2 + seconds).contains(&second) { 900 } else { 9 });
+        assert_eq!(lasting(2), [16; 20]);
+        assert_eq!(lasting(7)[4..], [16, 32, 64, 128, 150, 150, 112, 84, 63, 47, 35, 26, 20, 16, 16, 16]);
     }
 
     const CALM: (f64, f64) = (0.075, 3.0);
