@@ -66,6 +66,8 @@ pub(crate) struct Cluster {
     pub(crate) closing: Cell<bool>,
     /// Whether a log server that starts hears the hosts in its roll call, as under `up`.
     pub(crate) hears_hosts: Rc<Cell<bool>>,
+    /// The `--wait` of the log servers that start from now on.
+    pub(crate) wait: Rc<Cell<Duration>>,
     /// Whether writers leave out the rows that make programs run away.
     pub(crate) is_mended: Cell<bool>,
     /// Whether a program that starts may be short of memory.
@@ -123,6 +125,7 @@ impl Cluster {
             retention,
             replies: Rc::default(),
             closing: Cell::new(false),
+            wait: Rc::new(Settings::default().wait.into()),
             hears_hosts: Rc::default(),
             is_mended: Cell::new(false),
             is_short_of_memory: Rc::new(Cell::new(matches!(spec.failures, Failures::Erratic | Failures::Starved))),
@@ -170,11 +173,16 @@ impl Cluster {
         let (new_cut_memory, has_images) = (self.new_cut_memory.clone(), self.spec.has_images);
         let audit = self.images.audit.clone();
         let shorten = if is_starved { ProgramNode::with_at_most } else { ProgramNode::with_new_cuts_within };
-        let (settings, hears_hosts) = (self.settings(), self.hears_hosts.clone());
+        let (settings, hears_hosts, wait) = (self.settings(), self.hears_hosts.clone(), self.wait.clone());
         match node.kind {
             NodeKind::Log { .. } => world.add_at(machine, name, move |io| {
                 let catalog = catalog(io);
-                LogServer::new(io, catalog, me, Settings { hears_hosts: hears_hosts.get(), ..settings })
+                LogServer::new(
+                    io,
+                    catalog,
+                    me,
+                    Settings { hears_hosts: hears_hosts.get(), wait: wait.get(), ..settings },
+                )
             }),
             NodeKind::Program { program, .. } => world.add_at(machine, name, move |io| {
                 let (catalog, draw) = (catalog(io), io.random());

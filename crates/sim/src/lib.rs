@@ -44,6 +44,8 @@ mod moves;
 mod nemesis;
 mod operator;
 mod oracle;
+#[cfg(test)]
+mod pace;
 mod packed;
 mod partial;
 mod promises;

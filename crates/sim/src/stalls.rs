@@ -23,10 +23,10 @@ use crate::{
 };
 
 const MOMENT: Duration = Duration::from_millis(100);
-const SOURCE: Offer = (0, 0);
-const PASS_ON: &str = "e(t, a, b) :- l(t, a, b).";
+pub(crate) const SOURCE: Offer = (0, 0);
+pub(crate) const PASS_ON: &str = "e(t, a, b) :- l(t, a, b).";
 
-fn program(rule: &str, inputs: &[Offer], runs_away: bool) -> Program {
+pub(crate) fn program(rule: &str, inputs: &[Offer], runs_away: bool) -> Program {
     let inputs = Vec::from_iter(inputs.iter().map(|&offer| vec![offer]));
     let names = ["l", "r"][..inputs.len()].join(", ");
     let rules = format!(".decl {names}, e{COLUMNS} .input {names} .output e {rule}");
@@ -34,7 +34,7 @@ fn program(rule: &str, inputs: &[Offer], runs_away: bool) -> Program {
 }
 
 /// Its one view is of the last program, or else of the source.
-fn start(programs: Vec<Program>, replicas: usize, retention: Duration) -> Cluster {
+pub(crate) fn start(programs: Vec<Program>, replicas: usize, retention: Duration) -> Cluster {
     let views = vec![View { from: vec![(programs.len(), 0)], public: true }];
     let spec = RandomNetwork { sources: 1, programs, views, is_revised: true, ..RandomNetwork::default() };
     let placement = Placement { replicas, shards: Some(1), ..Placement::default() };
@@ -43,7 +43,7 @@ fn start(programs: Vec<Program>, replicas: usize, retention: Duration) -> Cluste
     cluster
 }
 
-fn nodes(cluster: &Cluster, is_wanted: impl Fn(&NodeKind) -> bool) -> Vec<NodeId> {
+pub(crate) fn nodes(cluster: &Cluster, is_wanted: impl Fn(&NodeKind) -> bool) -> Vec<NodeId> {
     cluster.nodes().into_iter().filter(|&node| is_wanted(&cluster.node(node).kind)).collect()
 }
 

@@ -116,6 +116,11 @@ impl World {
         self.nodes[node.0].machine.is_host_busy = Some(is_busy);
     }
 
+    /// Has a node report that it keeps so many cores busy. It is no slower for that.
+    pub fn set_cores_used(&mut self, node: NodeId, cores: u32) {
+        self.nodes[node.0].machine.cores_used = cores;
+    }
+
     /// Makes each message that a node sends from now on take so much longer.
     pub fn delay_messages(&mut self, node: NodeId, delay: Duration) {
         self.nodes[node.0].machine.message_delay = delay;

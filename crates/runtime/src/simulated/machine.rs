@@ -74,6 +74,8 @@ pub(super) struct Machine {
     pub(super) message_delay: Duration,
     /// Whether its host's cores are all busy, or all idle. Without this, it cannot tell.
     pub(super) is_host_busy: Option<bool>,
+    /// How many cores it claims to have used since its start.
+    pub(super) cores_used: u32,
     /// How many times its process has ended.
     pub(super) deaths: u64,
     /// When its monotonic clock read zero.
@@ -110,6 +112,7 @@ impl Machine {
             job_token: Arc::default(),
             message_delay: Duration::ZERO,
             is_host_busy: None,
+            cores_used: 0,
             deaths: 0,
             started: Duration::ZERO,
             inbox: VecDeque::new(),
@@ -162,6 +165,10 @@ impl Clock for SimulatedIo<'_> {
         let right = SystemTime::UNIX_EPOCH + WALL_CLOCK_START + self.scheduler.now;
         let error = Duration::from_millis(self.machine.clock_error.unsigned_abs());
         if self.machine.clock_error < 0 { right - error } else { right + error }
+    }
+
+    fn cpu_time(&self) -> Duration {
+        (self.now() - Instant::START) * self.machine.cores_used
     }
 
     fn host_idle_time(&self) -> Option<Duration> {
