@@ -203,7 +203,7 @@ impl RunNode {
         let for_digest = shared.clone();
         process.check_catalogs(catalog_check(layout, me, move || for_digest.digest()));
         process.release_memory_with(Allocator::release);
-        let role: Box<dyn Reconfigure + Send> = match kind {
+        let role: Box<dyn Reconfigure> = match kind {
             NodeKind::Log { .. } => {
                 let settings = settings.for_logs(Permit(&data).is_granted());
                 let role: Box<dyn LogRole> = match LogServer::new(&mut process, catalog.clone(), me, settings) {
@@ -225,13 +225,7 @@ impl RunNode {
                 Box::new(QueryEvaluator::new(&mut process, catalog, me)?.fetching_from_a_twin(&mut process))
             }
             NodeKind::Examiner => Box::new(Examiner::new(&mut process, catalog, me)),
-            NodeKind::Relay { .. } => {
-                // Nobody waits for the standbys' relays, and their programs are cheaper to wake from the same cores.
-                if kind.is_standby() {
-                    process.pin_among(programs_beside(layout, me));
-                }
-                Box::new(Relay::new(&catalog, me))
-            }
+            NodeKind::Relay { .. } => Box::new(Relay::new(&catalog, me)),
             NodeKind::Gateway => {
                 let flags = &settings.gateway;
                 let options = Options {
@@ -249,7 +243,7 @@ impl RunNode {
         };
         let orders = read_orders(shared, data, labelled, process.waker())?;
         let mut role = Following { role, orders, is_stopping: false };
-        let stop = process.run_yielding(&mut role);
+        let stop = process.run(&mut role);
         // To drop a role or its process might be to wait for their threads.
         mem::forget((role, process));
         Err(stop.into())
@@ -306,7 +300,7 @@ enum Order {
 
 /// A role that is given each order of `up`.
 struct Following {
-    role: Box<dyn Reconfigure + Send>,
+    role: Box<dyn Reconfigure>,
     orders: mpsc::Receiver<Order>,
     is_stopping: bool,
 }

@@ -12,7 +12,7 @@ use std::{
 use cutwater_runtime::{
     Address, Build, CatalogCheck, Event, Fatal, Formats, Incarnation, Instant, Io, Link, NodeId, Role, Secrets,
     Service, Transport,
-    process::{Config, Process, SmallProcesses, SocketFolder},
+    process::{Config, Process, SocketFolder},
 };
 
 /// Sends back whatever it gets.
@@ -273,43 +273,4 @@ fn between_hosts_no_message_can_be_read_on_the_wire() {
     // Each message is one byte many times over.
     let captured = Vec::from_iter(captured.try_iter()).concat();
     assert!(captured.len() > 20 << 20 && captured.chunk_by(|a, b| a == b).all(|run| run.len() < 12));
-}
-
-/// A standby that is unread or read in each turn, as its script says. It notes its niceness, and that of a job which it starts then.
-struct Standby {
-    unread: VecDeque<bool>,
-    nicenesses: Vec<(i32, i32)>,
-}
-
-impl Role for Standby {
-    fn handle(&mut self, _: &mut dyn Io, _: Link, _: Event) -> Result<(), Fatal> {
-        Ok(())
-    }
-
-    fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
-        let niceness = || rustix::process::getpriority_process(None).unwrap();
-        io.set_background(self.unread.pop_front().ok_or(Fatal::protocol("the script is over"))?);
-        let (sender, of_job) = mpsc::channel();
-        io.spawn(Box::new(move || sender.send(niceness()).unwrap()));
-        self.nicenesses.push((niceness(), of_job.recv().unwrap()));
-        Ok(Instant::START)
-    }
-}
-
-#[test]
-fn a_standby_of_a_crowded_host_has_a_low_priority_only_while_it_is_unread() {
-    let usual = rustix::process::getpriority_process(None).unwrap();
-    let nicenesses = |count| {
-        let run = move || {
-            let mut process = process(1, 0, "127.0.0.1", "secret");
-            let mut standby = Standby { unread: [true, true, false, false, true, true].into(), nicenesses: Vec::new() };
-            process.pin_among(SmallProcesses { count, is_standby: true });
-            assert!(process.run_yielding(&mut standby).to_string().contains("the script is over"));
-            standby.nicenesses
-        };
-        thread::spawn(run).join().unwrap()
-    };
-    let nicer = |by: [(i32, i32); 6]| by.map(|(own, job)| ((usual + own).min(19), (usual + job).min(19)));
-    assert_eq!(nicenesses(1 << 20), nicer([(0, 13), (10, 13), (10, 13), (0, 0), (0, 13), (10, 13)]));
-    assert_eq!(nicenesses(1), nicer([(0, 13), (0, 13), (0, 0), (0, 0), (0, 13), (0, 13)]));
 }

@@ -104,7 +104,7 @@ impl OpenFolder {
 }
 
 /// What runs in a log server's folder.
-pub trait LogRole: Reconfigure + Send {
+pub trait LogRole: Reconfigure {
     /// Whether the other servers have admitted it, and it has caught up with them.
     fn is_serving(&self) -> bool {
         false

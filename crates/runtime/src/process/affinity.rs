@@ -82,7 +82,7 @@ fn change(from: &CpuSet, to: &CpuSet) {
 }
 
 impl SmallProcesses {
-    pub(super) fn crowd(self, cores: usize) -> bool {
+    fn crowd(self, cores: usize) -> bool {
         self.count >= MIN_PROCESSES_PER_CORE * cores
     }
 

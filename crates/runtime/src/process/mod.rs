@@ -6,7 +6,7 @@
 //! A wake-up costs more CPU than most messages do, on both sides. So a process
 //! whose role [names some links](Transport::defer_until_readable) sleeps until all of them are readable.
 //! Within a host, small messages go through shared memory (`shm_channel`) instead of the kernel, and on a crowded one the small
-//! processes share a few cores (`affinity`), and the standbys give way (`yielding`).
+//! processes share a few cores (`affinity`).
 
 mod affinity;
 mod boot_memory;
@@ -24,7 +24,6 @@ mod shm_channel;
 mod socket;
 mod socket_folder;
 mod thread_pool;
-mod yielding;
 
 use std::{
     cell::OnceCell,
@@ -103,8 +102,6 @@ pub struct Process {
     rss: RssMonitor,
     cores: Cores,
     affinity: Option<Affinity>,
-    /// Whether it is a standby on a crowded host.
-    may_yield: bool,
     /// The role's hint for its next wait.
     awaited: Vec<Link>,
     /// Whether the last wait was too long to defer the next, which would only wake the process every `MAX_DEFERRAL`.
@@ -157,7 +154,6 @@ impl Process {
             rss: RssMonitor::default(),
             cores,
             affinity: None,
-            may_yield: false,
             awaited: Vec::new(),
             is_idle: false,
         })
@@ -176,7 +172,6 @@ impl Process {
     /// Keeps the calling thread to a few cores while its turns are short, if the host has enough of such processes.
     pub fn pin_among(&mut self, processes: SmallProcesses) {
         self.affinity = Affinity::new(processes);
-        self.may_yield = processes.is_standby && processes.crowd(self.cores.count);
     }
 
     /// Has links open only to nodes whose catalog is of the same history.
@@ -188,15 +183,11 @@ impl Process {
     pub fn run(&mut self, role: &mut dyn Role) -> Fatal {
         loop {
             if let Err(fatal) = self.turn(role) {
-                return self.stop(fatal);
+                // What the role has discarded should not be there at the next start.
+                _ = self.disk.await_names();
+                return fatal;
             }
         }
-    }
-
-    fn stop(&mut self, fatal: Fatal) -> Fatal {
-        // What the role has discarded should not be there at the next start.
-        _ = self.disk.await_names();
-        fatal
     }
 
     fn turn(&mut self, role: &mut dyn Role) -> Result<(), Fatal> {
@@ -225,15 +216,11 @@ impl Process {
     /// Waits for events, but not beyond the deadline. If that saves wake-ups, it lets them accumulate for a while.
     fn wait(&mut self, deadline: Instant) -> io::Result<()> {
         if self.links.is_bulk_transfer() {
-            self.unpin();
+            self.affinity.iter_mut().for_each(|affinity| affinity.unpin(self.now));
         } else if !self.awaited.is_empty() && !self.is_idle && deadline > self.now && !self.links.has_urgent_work() {
             return self.links.wait_for(&self.awaited, (deadline - self.now).min(MAX_DEFERRAL));
         }
         self.links.wait((deadline < Instant::NEVER).then(|| deadline - self.now))
-    }
-
-    fn unpin(&mut self) {
-        self.affinity.iter_mut().for_each(|affinity| affinity.unpin(self.now));
     }
 
     fn read_clock(&mut self) {

@@ -9,8 +9,6 @@ use std::{
     time::Duration,
 };
 
-use rustix::process::{getpid, getpriority_process, nice};
-
 /// A thread that has had no job for this long ends.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The niceness of a job in the background. Of a core that it shares, a thread gets a third as much for each five.
@@ -22,8 +20,6 @@ type Work = Box<dyn FnOnce() + Send>;
 pub(super) struct ThreadPool {
     by_niceness: BTreeMap<i32, Arc<Shared>>,
     pub(super) is_background: bool,
-    /// Whether the caller has a low priority. A thread that it started for the usual one would inherit that, and keep it for later jobs.
-    pub(super) is_caller_yielding: bool,
     /// What a thread does before it ends.
     pub(super) on_thread_exit: Option<fn()>,
 }
@@ -43,7 +39,7 @@ struct Queue {
 
 impl ThreadPool {
     pub(super) fn run(&mut self, work: Work) {
-        let niceness = if self.is_background || self.is_caller_yielding { BACKGROUND_NICENESS } else { 0 };
+        let niceness = if self.is_background { BACKGROUND_NICENESS } else { 0 };
         let shared = self.by_niceness.entry(niceness).or_default();
         let mut queue = shared.queue.lock().expect("no panic under the lock");
         if queue.work.len() < queue.idle {
@@ -54,7 +50,8 @@ impl ThreadPool {
             drop(queue);
             let (shared, on_thread_exit) = (shared.clone(), self.on_thread_exit);
             thread::spawn(move || {
-                lower_priority(niceness);
+                // On Linux this concerns the calling thread, and those that it starts.
+                _ = rustix::process::nice(niceness);
                 work();
                 while let Some(work) = shared.next() {
                     work();
@@ -64,13 +61,6 @@ impl ThreadPool {
                 }
             });
         }
-    }
-}
-
-/// Makes the calling thread so much nicer than the main one, and so the threads that it starts, unless it is nicer already.
-pub(super) fn lower_priority(niceness: i32) {
-    if let (Ok(main), Ok(own)) = (getpriority_process(Some(getpid())), getpriority_process(None)) {
-        _ = nice((main + niceness - own).max(0));
     }
 }
 
