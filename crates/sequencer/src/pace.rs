@@ -57,7 +57,9 @@ const LONGEST_BEAT: Duration = Duration::from_millis(2);
 const SLOWDOWN: u32 = 4;
 /// Under load, so many cuts may be on their way to the evaluators.
 const IN_TRANSIT: u32 = 2;
-/// The interval for that at most doubles in a review, and falls by one part in so many. If it fell at once, the queue would be back.
+/// A lag of so many of the longest intervals is not the cuts' doing. It is that of one overloaded program, and must not slow all others.
+const MAX_LAG_INTERVALS: u32 = 4;
+/// The interval by the lag at most doubles in a review, and falls by one part in so many. If it fell at once, the queue would be back.
 const DECAY_PARTS: u32 = 4;
 /// A node that moves rebuilds its state, which delays diffs by more than a rest of this length does.
 const WORTH_MOVES: Duration = Duration::from_millis(20);
@@ -205,8 +207,9 @@ impl Pace {
 
     /// The same, for the evaluators' [lag](super::transit::Transit::lag). That is none while at most one cut is on its way.
     pub(super) fn review_lag(&mut self, now: Instant, lag: impl FnOnce() -> Duration) {
-        let interval = self.interval();
-        let transit = || Some(lag()).filter(|lag| !lag.is_zero()).map_or(Duration::ZERO, |lag| lag + interval);
+        let (interval, most) = (self.interval(), *self.bounds.end() * MAX_LAG_INTERVALS);
+        let is_queue = |lag: &Duration| !lag.is_zero() && *lag <= most;
+        let transit = || Some(lag()).filter(is_queue).map_or(Duration::ZERO, |lag| lag + interval);
         if self.transits.review_if_due(now, transit) {
             let wanted = (self.transits.least() / IN_TRANSIT).mul_f64(self.load());
             let least = self.by_transit - self.by_transit / DECAY_PARTS;
@@ -321,12 +324,13 @@ mod tests {
         let intervals = with_transit(9, 30, congested);
         assert!(intervals[3..].iter().all(|interval| (30..=64).contains(interval)), "{intervals:?}");
         assert_eq!(with_transit(1, 30, congested), [16; 30], "a light load");
+        assert_eq!(with_transit(9, 30, |_, _| 1000), [16; 30], "one overloaded program");
     }
 
     #[test]
     fn a_storms_lag_leaves_the_pace_as_it_is_and_a_longer_one_slows_it_only_for_a_while() {
         let lasting =
-            |seconds: u32| with_transit(9, 20, |second, _| if (2..2 + seconds).contains(&second) { 900 } else { 9 });
+            |seconds: u32| with_transit(9, 20, |second, _| if (2..2 + seconds).contains(&second) { 500 } else { 9 });
         assert_eq!(lasting(2), [16; 20]);
         assert_eq!(lasting(7)[4..], [16, 32, 64, 128, 150, 150, 112, 84, 63, 47, 35, 26, 20, 16, 16, 16]);
     }

@@ -229,4 +229,6 @@ impl cutwater_gateway::Witness for NoWitness {
     fn synced(&self) -> u64 {
         1
     }
+
+    fn set_hurried(&self, _: bool) {}
 }
