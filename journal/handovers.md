@@ -32,6 +32,20 @@ A table that counts both an input's rows and derivations is not adopted, as noth
 
 A prototype compared hashes of the rules. Here the descriptions themselves are compared, so there are no collisions. They name the compiled tables that each atom reads, as the planner chooses projections from the whole program.
 
+## Figures
+
+These are of `bench/restarts`, on a very busy machine, with one or two runs each. A move cannot read as less than 1.2 s there, which the tool waits before it asks for the status.
+
+| | before | after |
+|---|---|---|
+| `churn`, after 10 million changes: a program moves; its CPU | 4.5 and 5.6 s; 3.0 and 3.4 s | 2.0 s; 0.3 s |
+| an evaluator moves; its CPU | 1.6 and 1.9 s; 1.2 and 1.1 s | 1.3 s; 0.2 s |
+| `auction`, 2 million bids: one more rule; the CPU of each new copy | 3.0 and 4.7 s; 1.2 and 1.4 s | 2.9 s; 0.8 s |
+| the same with 10 million | 17 s, in an earlier measurement by another tool | 6.5 s |
+
+**The aim of 3 s for a revision was missed.** Of the 6.5 s, 3.8 went to fetching and reading the image, and 2.2 to counting the input again. The image crosses a link and the page cache even on one host, where a hard link would do.
+**So was a move in 10 s at any retention.** It goes at the speed of a copy, which was 470 MB in a second on one host.
+
 ## What the simulation found
 
 An image left out the program's code, as planning gives the same again. After an adoption it does not: the constants are then words of the old version's symbols. A restart took `"0"` for another text.

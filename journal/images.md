@@ -52,3 +52,24 @@ These were weighed and left:
 So a count or a sum that is corrupt, and shows in no output, can outlast a restart until the next audit.
 
 A digest that differs ends the process. That is louder than a quiet load, and lets the simulation tell a bug in the tail from an ordinary doubt.
+
+## Figures
+
+These are of `bench/restarts auction`, on a machine of 32 cores that had 60 to 200 other runnable threads. So trust the CPU seconds more than the waits. None is from a quiet machine, or was repeated three times in turn.
+
+| | before | after |
+|---|---|---|
+| 2 million bids, both copies are killed, on three cores: the wait | 1.6 and 2.2 s | 0.44 s |
+| the CPU of each copy for that | 1.3 and 1.4 s | 0.3 s |
+| 10 million bids: an image | | 645 MiB |
+| from a kill of all until a copy goes on from an image with no tail | | 1.1 to 1.2 s |
+| the same with a tail of 4 million inserts | | 5 to 6.5 s |
+| from a kill of all until the answer | 22 s, in an earlier measurement by another tool | 5.8, 7.4 and [15 s](handovers.md#the-logs-start) |
+
+**The limit.** One thread reads 645 MiB from the page cache into fresh huge pages in 0.24 s, and writes them in 0.21 s. A restore takes four to five times that. How the rest divides among the checks and the B-tree of the interval index was not profiled.
+From a disk of 500 MB/s the read alone would take 1.35 s, which was not measured.
+
+**The aim of 5 s for a kill of all was missed.** Each log server takes 2.3 to 3 CPU seconds to index its rows again, on one thread, and the source has no leader before. A long tail cost more than was expected, so one that would take 2 s is now renewed without waiting for the minute.
+An evaluator still loads its views, so a view of ten million rows gains little.
+
+**The cost in calm traffic was not measured.** By construction a copy writes at most 16 MiB a second, which is under 1% of a core at the speed above. It also copies its input once more, into the tail. A program below 4 MiB does neither.
