@@ -53,7 +53,7 @@ An evaluator's lag is that of its slowest stream. A review found that one overlo
 **This rule has been checked in the simulation, and not timed on many hosts.**
 
 ## The result on eight cores
-**No gain is shown.** `bench/cost --seconds 12 eight` was run three times, with the standbys' low priority still in. All three runs of 0.7.0 between them were ended after 300 s without a result, and the cause was not found.
+**No gain is shown.** `bench/cost --seconds 12 eight` was run three times, with the standbys' low priority still in. All three runs of 0.7.0 between them were ended after 300 s without a result: the audit now resumes with `replay=false`, which that version refuses.
 
 | CPU seconds that the host withheld | median; p99 | cuts a second | changes of copy, with the start | checks |
 |---|---|---|---|---|
@@ -61,7 +61,7 @@ An evaluator's lag is that of its slowest stream. A review found that one overlo
 | 160 | 2,720; 3,910 | 11 | 22,926 | **broken**, likewise |
 | 0 | 187; 548 | 24 | 3,476 | held |
 
-The cuts are as few as 0.7.0's again. But eight such cores are at the edge of this load, and beyond it the cluster feeds its own overload: readers probe and change copy, and standbys ran twice as often as on 24 cores. About 1.5 cores stayed idle even then, which was not explained.
+The cuts are as few as 0.7.0's were. But eight such cores are at the edge of this load, and beyond it the cluster feeds its own overload: readers probe and change copy, and standbys ran twice as often as on 24 cores. About 1.5 cores stayed idle even then, which was not explained.
 
 ## Small gains
 
