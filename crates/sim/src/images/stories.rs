@@ -170,6 +170,17 @@ fn a_loss_of_power_at_any_step_costs_no_right_answer(also: fn(&World, NodeId)) {
                 story.cluster.start(copy);
             }
         }
+        // Those faults need not have hit an image, so this one does.
+        story.until(|| story.counts(copy).written + story.counts(copy).restored > 0).await;
+        let mut files = story.cluster.world().disk(copy).image();
+        for (_, bytes) in files.iter_mut().filter(|(name, _)| name.starts_with("image.")) {
+            bytes.truncate(bytes.len() / 2);
+        }
+        story.cluster.world().kill(copy);
+        story.cluster.world().disk(copy).restore(files);
+        story.cluster.start(copy);
+        story.toggle("a", "b").await;
+        story.check_answer().await;
         super::check(&story.cluster.world());
         let [_, (_, restored), (_, refused), ..] = story.cluster.images.counts();
         assert!(restored >= 20 && refused > 0, "{restored} images were restored, and {refused} refused");
