@@ -61,8 +61,8 @@ pub(super) struct Overloads {
     sizes: BTreeMap<SourceId, u64>,
     /// The sources that any view depends on, which are those of each shard.
     viewed: Vec<SourceId>,
-    /// When each source was last throttled, if that was lately.
-    throttled: BTreeMap<SourceId, Instant>,
+    /// When each source was last throttled, if that was lately, and how.
+    throttled: BTreeMap<SourceId, (Instant, Duration)>,
 }
 
 /// How the lag of a copy has developed since it last kept up.
@@ -96,8 +96,8 @@ impl Overloads {
 
     /// These are in force, on the word of whichever replica leads.
     pub(super) fn on_throttles(&mut self, now: Instant, throttles: &Throttles) {
-        self.throttled.retain(|_, at| now - *at < RELAPSE);
-        self.throttled.extend(throttles.keys().map(|&source| (source, now)));
+        self.throttled.retain(|_, (at, _)| now - *at < RELAPSE);
+        self.throttled.extend(throttles.iter().map(|(&source, &interval)| (source, (now, interval))));
     }
 
     /// Takes a report from a node that lags by so much. `standing` is asked for only if that matters.
@@ -120,7 +120,7 @@ impl Overloads {
         let Some(standing) = standing(progress.cut) else { return };
         let mut backlog = earlier.unwrap_or_else(|| Backlog::new(now));
         backlog.is_waiting = report.waiting_for.is_some();
-        let was_throttled = |source| self.throttled.get(source).is_some_and(|&at| now - at < RELAPSE);
+        let was_throttled = |source| self.throttled.get(source).is_some_and(|&(at, _)| now - at < RELAPSE);
         backlog.is_overloaded |= lag >= LAG_LIMIT && !backlog.is_waiting && sources.iter().any(was_throttled);
         backlog.extend(progress.cut, Sample { at: now, lag, standing }, sources);
         self.backlogs.insert(node, backlog);
@@ -141,7 +141,10 @@ impl Overloads {
                     && (backlog.is_waiting || backlog.last().lag <= theirs.last().lag + AIM)
             };
             if !overloaded.iter().any(explains) {
-                for (source, interval) in backlog.shares(self.sources(catalog, node), &self.sizes) {
+                let sources = self.sources(catalog, node);
+                // A copy that has just taken over may be long at one cut.
+                let as_before = || sources.iter().filter_map(|&it| Some((it, self.throttled.get(&it)?.1))).collect();
+                for (source, interval) in backlog.shares(sources, &self.sizes).unwrap_or_else(as_before) {
                     let longest = throttles.entry(source).or_default();
                     *longest = interval.max(*longest);
                 }
@@ -196,8 +199,8 @@ impl Backlog {
         self.is_overloaded && (now - self.advanced.1 < FRESH || !self.is_waiting)
     }
 
-    /// The sources that come near their shares, each with the time between two of its transactions.
-    fn shares(&self, sources: &[SourceId], sizes: &BTreeMap<SourceId, u64>) -> Vec<(SourceId, Duration)> {
+    /// The sources that come near their shares, each with the time between two of its transactions. `None` if it has yet to work any off.
+    fn shares(&self, sources: &[SourceId], sizes: &BTreeMap<SourceId, u64>) -> Option<Vec<(SourceId, Duration)>> {
         let size = |source| (TRANSACTION_BYTES + sizes.get(&source).unwrap_or(&0)) as f64;
         let bytes = |source, from: &CutVector, to: &CutVector| {
             to.position(source).0.saturating_sub(from.position(source).0) as f64 * size(source)
@@ -206,7 +209,7 @@ impl Backlog {
         let (first, Sample { at, standing: last, .. }) = (&self.samples[0], self.last());
         let (done, window) = (total(&first.standing.reached, &last.reached), *at - first.at);
         if done == 0.0 || window.is_zero() {
-            return Vec::new();
+            return None;
         }
         let worked_off = done / window.as_secs_f64();
         let backlog_seconds = total(&last.in_hand, &last.latest) / worked_off;
@@ -217,7 +220,7 @@ impl Backlog {
         let (share, greatest) = (fair_share(allowed, &demands), demands.last().map_or(0.0, |&(_, rate)| rate));
         let interval = |source| Duration::from_secs_f64((size(source) / share).min(LONGEST_INTERVAL.as_secs_f64()));
         let near = demands.into_iter().filter(|&(_, rate)| 2.0 * rate >= share.min(greatest));
-        near.map(|(source, _)| (source, interval(source))).collect()
+        Some(near.map(|(source, _)| (source, interval(source))).collect())
     }
 }
 

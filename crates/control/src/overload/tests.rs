@@ -114,8 +114,8 @@ fn a_throttle_goes_on_with_a_leader_that_has_not_seen_the_lag_grow() {
     for second in 1..3 {
         model.write([10; 3]);
         model.report((P, 0), 20 * second, None);
+        assert!(model.throttles().contains_key(&SOURCES[0]));
     }
-    assert!(model.throttles().contains_key(&SOURCES[0]));
 }
 
 #[test]
