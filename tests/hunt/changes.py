@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The hunt, while an operator revises, drains, re-shards, backs up and restores. See README.md."""
+"""The hunt, while an operator revises, drains, re-shards, moves logs, backs up and restores. See README.md."""
 
 import faulthandler
 import json
@@ -131,6 +131,8 @@ class Era(Hunt):
             (0.3, lambda _: operator.present()),
             (12, self.restart_hosts),
         ]
+        if hosts != "drain the dead":
+            acts.append((8, lambda rng: operator.insist("scale", "--log-servers", rng.choice([3, 6, 9, 9]))))
         causes = [self.cause_faults] * self.options.overlap + [partial(self.repeat, *act) for act in acts]
         if hosts != "lose a disk":
             causes.append(

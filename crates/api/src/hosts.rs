@@ -48,10 +48,14 @@ pub struct Revocation {
     pub subject: String,
 }
 
-/// How many nodes there are to be.
+/// How many nodes of one kind there are to be.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Scale {
     /// The gateways.
-    pub gateways: u32,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gateways: Option<u32>,
+    /// The log servers: a multiple of three. The sources' logs are spread over them anew, even if there are so many already.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub log_servers: Option<u32>,
 }

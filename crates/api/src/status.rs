@@ -69,6 +69,15 @@ pub struct Status {
     /// How many gateways there are to be.
     #[serde(default)]
     pub wanted_gateways: u32,
+    /// How many log servers there are to be.
+    #[serde(default)]
+    pub wanted_log_servers: u32,
+    /// Whether log servers have yet to come or go for that, or logs to move.
+    #[serde(default)]
+    pub scaling_logs: bool,
+    /// A number of log servers that would spread the writes over the hosts that have joined.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub advised_log_servers: Option<u32>,
     /// Every machine.
     pub hosts: Vec<Host>,
     /// The hosts and zones that the cluster would not outlast, as its nodes are placed now.

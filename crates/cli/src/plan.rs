@@ -130,6 +130,7 @@ impl PlacementFlags {
             let (way, has_changed) = match flag {
                 "shards" => ("run `cutwater reshard`", layout.wanted_shards.is_some()),
                 "gateways" => ("run `cutwater scale`", catalog.wanted_gateways.is_some()),
+                "log-servers" => ("run `cutwater scale`", catalog.logs.wanted_servers.is_some()),
                 _ => ("restore a backup into a new cluster", false),
             };
             let refusal = format!("the cluster keeps --{flag} {has}: give that; for {given}, then {way}");

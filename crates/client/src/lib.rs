@@ -434,7 +434,14 @@ impl Client {
 
     /// Has gateways come or go until there are so many. [`Client::status`] shows when there are.
     pub fn set_gateways(&self, gateways: u32) -> Result<(), Error> {
-        self.change_hosts(Method::PUT, &["scale"], |request| request.json(&Scale { gateways })).map(drop)
+        let scale = Scale { gateways: Some(gateways), log_servers: None };
+        self.change_hosts(Method::PUT, &["scale"], |request| request.json(&scale)).map(drop)
+    }
+
+    /// Has log servers come or go until there are so many, and spreads the logs over them. [`Client::status`] shows when that is done.
+    pub fn set_log_servers(&self, log_servers: u32) -> Result<(), Error> {
+        let scale = Scale { gateways: None, log_servers: Some(log_servers) };
+        self.change_hosts(Method::PUT, &["scale"], |request| request.json(&scale)).map(drop)
     }
 
     /// Voids the tokens that a subject has been issued so far. It is for the operator.

@@ -164,6 +164,7 @@ impl Controller {
         if let Some(Node { host, .. }) = catalog.layout.nodes.get(&node).filter(|it| it.incarnation == *incarnation) {
             self.rollout.builds.on_node(now, host, &report.build);
         }
+        self.mover.logs.on_report(now, &report);
         self.overloads.on_report((now, catalog), (node, &report), lag, standing);
         self.health.on_report(now, node, report, lag);
         self.gaps.on_report(now, link, catalog, &self.health);
@@ -328,8 +329,9 @@ impl Controller {
             }
         }
         let (now, led) = (io.now(), cuts.epoch.filter(|_| leads).map(|epoch| (epoch, cuts)));
-        let moves =
-            |catalog: &Catalog| self.mover.next_step(now, catalog, sequencer.is_slowed(), |it| sequencer.cost(it));
+        let moves = |catalog: &Catalog| {
+            self.mover.next_step(now, (catalog, &self.health), sequencer.is_slowed(), |it| sequencer.cost(it))
+        };
         self.client.poll(io).min(self.rollout.poll(io, &self.health, led, moves))
     }
 

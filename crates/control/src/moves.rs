@@ -9,6 +9,7 @@
 //!    A staged program whose hosts are all down gets a copy elsewhere at once: its revision waits, and it has yet to be built anyway.
 //! 2. The evaluators of the wanted number of shards are added, are used once they have caught up, and the old ones are dropped.
 //!    Relays are added if the network has too few, and gateways come or go as the operator wants. The only one is [replaced](gateways), not moved.
+//!    So do sets of [log servers](logs).
 //! 3. Once all has been calm for a while, copies that share a host or a zone are parted, and spare hosts are filled unless many are in use.
 //!    If CPU has been short all that while, busy hosts are also relieved by the others. Otherwise uneven loads harm nobody.
 //!
@@ -21,6 +22,7 @@
 //! So it is while another replica's disk hangs. It goes only to a disk with room for it, as one that is short refuses all its logs' writes.
 
 mod gateways;
+mod logs;
 mod retirement;
 mod separation;
 
@@ -31,7 +33,11 @@ use cutwater_topology::{
     Balancer, Catalog, Cut, Family, Host, Layout, Member, Node, NodeKind, Placed, PlacementError, Shard,
 };
 
-use super::hosts::{FRESH, Hosts, LogDisk};
+use self::logs::LogMover;
+use super::{
+    health::Health,
+    hosts::{FRESH, Hosts, LogDisk},
+};
 
 /// The time between two looks at the reports.
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -50,6 +56,7 @@ const EVALUATOR_COST: u64 = 50;
 
 pub(super) struct Mover {
     pub(super) hosts: Hosts,
+    pub(super) logs: LogMover,
     /// For how long all must be calm before nodes move for balance, by which time their costs have settled.
     calm_needed: Duration,
     calm_since: Instant,
@@ -71,6 +78,7 @@ impl Mover {
     pub(super) fn new(timeout: Duration) -> Self {
         Mover {
             hosts: Hosts::new(timeout),
+            logs: LogMover::new(),
             calm_needed: timeout / 2,
             calm_since: Instant::START,
             is_separating: false,
@@ -94,10 +102,13 @@ impl Mover {
     pub(super) fn next_step(
         &mut self,
         now: Instant,
-        catalog: &Catalog,
+        (catalog, health): (&Catalog, &Health),
         is_short_of_cpu: bool,
         cost: impl Fn(NodeId) -> u64,
     ) -> Option<Catalog> {
+        if let Some(next) = self.logs.advance(now, catalog, &self.hosts, health) {
+            return Some(next);
+        }
         if now < self.next_look {
             return None;
         }
@@ -126,9 +137,12 @@ impl Mover {
             );
         }
         self.unfitting = std::mem::take(&mut plan.unfitting);
+        if catalog.logs.moving.is_some() && !plan.leaving.is_empty() {
+            return Some(self.logs.conclude(catalog, &Default::default()));
+        }
         if plan.moves.is_empty() && plan.leaving == catalog.leaving {
             let step = plan.retire().map(Ok).or_else(|| plan.scale_gateways(&families, unchanged_for));
-            let step = step.or_else(|| plan.reshard(unchanged_for));
+            let step = step.or_else(|| plan.reshard(unchanged_for)).or_else(|| plan.scale_logs(&self.logs));
             if let Some(step) = step.or_else(|| catalog.add_relays()) {
                 return or_log(step);
             }
@@ -307,8 +321,7 @@ impl<'a> Plan<'a> {
 
     /// What a log server will need once it has caught up, going by the other replicas of its logs.
     fn bytes_needed_by(&self, server: NodeId) -> u64 {
-        let NodeKind::Log { logs } = &self.layout.node(server).kind else { return 0 };
-        let others = logs.first().into_iter().flat_map(|&log| self.layout.copies(log)).filter(|&other| other != server);
+        let others = self.layout.set_of(server).into_iter().filter(|&other| other != server);
         // A replica that has yet to report has no need.
         others.map(|other| self.disk_of(other).needed).filter(|&needed| needed > 0).min().unwrap_or(0)
     }

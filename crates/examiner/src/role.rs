@@ -264,7 +264,13 @@ fn send_part(io: &mut dyn Io, link: Link, mut rest: Document) -> Option<Stage> {
 }
 
 impl Reconfigure for Examiner {
-    fn reconfigure(&mut self, _: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
+    fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
+        let me = self.me;
+        for wait in self.waits() {
+            if let Wait::Rows { inlet, .. } = wait {
+                inlet.follow_logs(io, &catalog.layout, me);
+            }
+        }
         self.logs.reconfigure(catalog.layout.clone());
         self.reporter.reconfigure(catalog);
         self.catalog = catalog.clone();

@@ -35,6 +35,8 @@ const FORMER_LEADER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Sends requests to the logs. Each carries a tag of type `T`, which comes back with its reply.
 pub struct Client<T> {
     layout: Arc<Layout>,
+    /// Whether its routes may be of an earlier one.
+    is_layout_new: bool,
     nonce: u64,
     servers: BTreeMap<NodeId, Server>,
     routes: BTreeMap<Publisher, Route>,
@@ -86,6 +88,7 @@ impl<T> Client<T> {
     pub fn new(io: &mut dyn Io, layout: Arc<Layout>) -> Self {
         Client {
             layout,
+            is_layout_new: false,
             nonce: io.random(),
             servers: BTreeMap::new(),
             routes: BTreeMap::new(),
@@ -99,9 +102,9 @@ impl<T> Client<T> {
         }
     }
 
-    /// Takes a later layout, which may have more logs.
+    /// Takes a later layout, which may have more logs, or have them at other servers.
     pub fn reconfigure(&mut self, layout: Arc<Layout>) {
-        self.layout = layout;
+        (self.layout, self.is_layout_new) = (layout, true);
     }
 
     /// Whether the leader of a log is known. If it is not, the client starts to look for it at the next poll.
@@ -236,6 +239,9 @@ impl<T> Client<T> {
 
     /// Keeps the links open, and times out requests. Call it after submitting.
     pub fn poll(&mut self, io: &mut dyn Io) -> Instant {
+        if std::mem::take(&mut self.is_layout_new) {
+            self.follow_logs(io);
+        }
         let mut next = Instant::NEVER;
         for Server { dialer, .. } in self.servers.values_mut() {
             if let Some(link) = dialer.dial(io) {
@@ -253,6 +259,21 @@ impl<T> Client<T> {
             );
         }
         next
+    }
+
+    /// Turns to the servers that logs have moved to, and forgets those that have been removed.
+    fn follow_logs(&mut self, io: &mut dyn Io) {
+        let has_moved = |log: &Publisher, route: &mut Route| {
+            route.replicas.first().is_none_or(|&server| !self.layout.logs_at(server).contains(log))
+        };
+        let moved = Vec::from_iter(self.routes.extract_if(.., has_moved).map(|(log, _)| log));
+        for (_, server) in self.servers.extract_if(.., |id, _| !self.layout.nodes.contains_key(id)) {
+            server.dialer.link().into_iter().for_each(|link| io.close(link));
+        }
+        if !moved.is_empty() {
+            moved.into_iter().for_each(|log| _ = self.leader(log));
+            self.reroute(io);
+        }
     }
 
     fn leader(&mut self, log: Publisher) -> Option<Leader> {

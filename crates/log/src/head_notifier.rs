@@ -24,9 +24,16 @@ pub(crate) struct HeadNotifier {
 
 impl HeadNotifier {
     pub(crate) fn new(layout: &Layout) -> Self {
+        let mut notifier = HeadNotifier { gap: Duration::ZERO, unsent: BTreeMap::new(), next: Instant::START };
+        notifier.follow(layout);
+        notifier
+    }
+
+    /// Takes a later layout, which may have another number of servers.
+    pub(crate) fn follow(&mut self, layout: &Layout) {
         let is_counted = |kind: &NodeKind| matches!(kind, NodeKind::Log { logs } if !logs.contains(&Publisher::Cuts));
         let servers = layout.nodes.values().filter(|node| is_counted(&node.kind)).count();
-        HeadNotifier { gap: GAP_PER_SERVER * servers as u32, unsent: BTreeMap::new(), next: Instant::START }
+        self.gap = GAP_PER_SERVER * servers as u32;
     }
 
     /// A log that this server leads has come further.

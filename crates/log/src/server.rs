@@ -6,6 +6,7 @@
 
 mod adding;
 mod clients;
+mod moving;
 mod peers;
 mod resting;
 mod throttles;
@@ -26,7 +27,7 @@ use cutwater_stream::{Outlet, RelayClient};
 use cutwater_topology::{Catalog, Layout, Publisher, Reconfigure};
 
 pub(crate) use self::resting::Resting;
-use self::{adding::Adding, throttles::LatestThrottles, waiting::Announcer};
+use self::{adding::Adding, moving::Moving, throttles::LatestThrottles, waiting::Announcer};
 use crate::{
     admission::{DiskAdmission, Reserve},
     consensus::{
@@ -116,6 +117,7 @@ pub struct LogServer {
     /// Whether it had suspects when its groups were last told whom to avoid.
     had_suspects: bool,
     adding: Option<Adding>,
+    moving: Moving,
     wal: Wal,
     peers: Peers,
     /// What each peer that has a link said last, less its heads and suspects.
@@ -178,8 +180,7 @@ impl LogServer {
         let Doubts(damaged) = Doubts::of_files(&catalog, me, survey::refilling(&*io.disk())?.iter());
         let mut peers = Peers::new(io, &layout, me, identity, has_entries, damaged, settings.may_found)?;
         peers.inherit_note(io, found, wal.end())?;
-        let has_cut_log =
-            replicas.first().ok_or_else(|| Fatal::config("a log server without logs"))?.log == Publisher::Cuts;
+        let has_cut_log = replicas.first().is_some_and(|replica| replica.log == Publisher::Cuts);
         if has_cut_log && settings.hears_hosts {
             peers.hosts.insert(HostWitnesses::new(&*io.disk(), &layout, settings.move_after)?).follow(&catalog);
             peers.summons.insert(Summons::default()).follow(&catalog);
@@ -188,9 +189,10 @@ impl LogServer {
         }
         let (noted_writes, writes) = NotedWrites::recover(&*io.disk());
         writes.iter().for_each(|write| peers.hear_confirmed(&Witness::Server(me), write));
+        let nonce = io.random();
         let mut server = LogServer {
             settings,
-            slow_peers: SlowPeers::new(me, replicas.iter().map(|replica| replica.group.members), layout.slack),
+            slow_peers: SlowPeers::new(me, peers.mate_ids(), layout.slack),
             gateways: GatewayList::new(&layout),
             supervisors: Supervisors::default(),
             testimonies: Testimonies::default(),
@@ -200,6 +202,7 @@ impl LogServer {
             silent_mates: Vec::new(),
             had_suspects: false,
             adding: None,
+            moving: Moving::new(nonce),
             wal,
             peers,
             gossip: BTreeMap::new(),
@@ -232,6 +235,7 @@ impl LogServer {
             next_disk_check: Instant::START,
             next_checkpoint: Instant::START,
         };
+        server.place_logs(io)?;
         server.forget_moved_peers();
         server.name_leavers(true);
         server.take_stock()?;
@@ -252,7 +256,7 @@ impl LogServer {
 
     /// Whether any of its logs has yet to catch up since the start. Until none has, no other disk may be lost.
     pub fn is_recovering(&self) -> bool {
-        !self.peers.has_caught_up() || self.replicas.iter().any(|replica| replica.group.is_recovering())
+        !self.peers.has_caught_up() || self.replicas.iter().any(|it| it.group.is_recovering() && !it.group.is_dormant())
     }
 
     fn handle_supervisor(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
@@ -271,7 +275,7 @@ impl LogServer {
         let registry = self.replicas.iter().find(|replica| replica.log == Publisher::Registry);
         let catalogs = (&*self.catalog, registry.map_or(&[][..], Replica::catalogs_ahead));
         let controller = self.cutter.as_mut().map(|it| &mut it.controller);
-        let leads = self.replicas[0].serving_term().is_some() && !self.announcer.is_halted();
+        let leads = controller.is_some() && self.replicas[0].serving_term().is_some() && !self.announcer.is_halted();
         self.supervisors.handle(io, link, message, catalogs, controller, leads);
         Ok(())
     }
@@ -288,6 +292,7 @@ impl LogServer {
         if io.now() >= self.next_disk_check {
             self.check_disk(io)?;
         }
+        self.drop_a_log(io)?;
         self.take_stock()?;
         self.peers.tick(io)?;
         self.announce_waiting(io);
@@ -357,7 +362,7 @@ impl LogServer {
     fn doubts(&self, io: &dyn Io) -> Result<Doubts, Fatal> {
         let mut doubts = Doubts::of_files(&self.catalog, self.me, survey::refilling(&*io.disk())?.iter());
         let is_empty = self.replicas.iter().all(|replica| replica.group.store().end().index == 0);
-        let lacking = self.replicas.iter().filter(|replica| is_empty || replica.group.is_catching_up());
+        let lacking = self.replicas.iter().filter(|it| is_empty && !it.group.is_dormant() || it.group.is_catching_up());
         doubts.0.extend(lacking.map(|replica| replica.log));
         Ok(doubts)
     }
@@ -367,6 +372,7 @@ impl LogServer {
         let mut leadership_moved = false;
         for (_, replica) in self.replicas.iter_mut().enumerate().filter(|&(index, _)| !self.resting.contains(index)) {
             let served = replica.serving_term();
+            replica.group.seal_if_drained(replica.head().end.index);
             replica.submit(io);
             replica.group.drive(&mut self.wal, &mut self.peers)?;
             leadership_moved |= replica.serving_term() != served;
@@ -438,7 +444,7 @@ impl LogServer {
 
     /// Does the housekeeping of one log at a time, each in turn, and begins one only at a tick, since writes wait behind its syncs.
     fn compact(&mut self, io: &mut dyn Io, ticked: bool) -> Result<(), Fatal> {
-        if self.replicas[self.compacting].poll_housekeeping(io)? || !ticked {
+        if self.replicas.is_empty() || self.replicas[self.compacting].poll_housekeeping(io)? || !ticked {
             return Ok(());
         }
         let rounds = self.replicas.len().div_ceil(SLEEPERS_PER_TICK);
@@ -499,7 +505,8 @@ impl LogServer {
         let now = io.now();
         self.reporter.poll(io, || {
             let is_behind = |it: &Replica| {
-                it.group.is_recovering() || it.group.needs_snapshot() || it.is_replaying() || it.is_in_doubt()
+                let lacks_entries = it.group.is_recovering() || it.group.needs_snapshot();
+                !it.group.is_dormant() && (lacks_entries || it.is_replaying() || it.is_in_doubt())
             };
             // What is taken over by a mark that is unsaved would not outlast a restart.
             let unsaved = usize::from(self.catalog.is_unsaved);
@@ -541,6 +548,7 @@ impl LogServer {
                 progress,
                 floor_hold,
                 log,
+                moves: self.moving.report.clone(),
                 unheard,
                 counters,
                 sources,
@@ -553,7 +561,11 @@ impl LogServer {
 
 impl Reconfigure for LogServer {
     fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
-        self.begin_adding(catalog)?;
+        // Its supervisor is about to stop a server that the catalog lacks.
+        if !catalog.layout.nodes.contains_key(&self.me) {
+            return Ok(());
+        }
+        self.begin_adding(io, catalog)?;
         self.add_logs(io).map(drop)
     }
 
@@ -597,6 +609,7 @@ impl Role for LogServer {
                 let doubts = self.doubts(io)?;
                 io.send(link, &doubts);
             }
+            (Service::Copy, ..) => self.handle_copying(io, link, event)?,
             (Service::Waiting, false, _) => self.announcer.handle(io, link, &event),
             (Service::Ping, ..) => self.gateways.handle(io, link, event)?,
             (Service::Catalog, ..) => self.handle_supervisor(io, link, event)?,
@@ -612,8 +625,9 @@ impl Role for LogServer {
         let have_recovered = !self.resting.awake(&self.replicas).any(is_recovering);
         let is_covered =
             |&(index, replica): &(_, &Replica)| self.resting.contains(index) || replica.group.is_covered_by_wal();
-        let logs = self.replicas.iter().enumerate().take_while(is_covered).count();
-        self.peers.cover(io, Coverage { wal: self.wal.end(), logs }, &self.catalog.leaving)?;
+        let own = self.replicas.iter().enumerate().filter(|(_, replica)| !self.is_foreign(replica));
+        let (logs, generation) = (own.take_while(is_covered).count(), self.moving.concluded);
+        self.peers.cover(io, Coverage { wal: self.wal.end(), logs, generation }, &self.catalog.leaving)?;
         self.peers.save(io, have_recovered)?;
         self.follow_peers(io.now())?;
         self.deliver_recovery_messages(io)?;
@@ -683,6 +697,6 @@ impl Role for LogServer {
         self.wal.flush(io);
         deadline = deadline.min(self.peers.flush(io)).min(self.outlet.poll(io)?);
         self.relays.poll(io, Some(&mut self.outlet), None);
-        Ok(deadline.min(self.report(io)))
+        Ok(deadline.min(self.copy_logs(io)?).min(self.report(io)))
     }
 }

@@ -9,16 +9,16 @@ use std::{
 use cutwater_protocol::catalog::StoredCatalog;
 use cutwater_runtime::{Disk, Fatal, Io, NodeId, is_media_error};
 use cutwater_stream::{Outlet, Policy, Stream};
-use cutwater_topology::{Catalog, NodeKind, Publisher};
+use cutwater_topology::{Catalog, Publisher};
 
 use crate::{
-    consensus::{Group, Members, is_of_another_server, read_history},
+    consensus::{Group, Members, first_term, is_of_another_server, read_history},
     machine::{Effects, State, StateMachine},
     recorded_relations::RecordedRelations,
     replica::{Replica, examine},
     storage::{
-        LogFiles, LogStore, NAMES_DRAFT, Parking, Snapshot, SourceNames, Wal, WalEnd, read_source_names, survey,
-        write_source_names,
+        LogFiles, LogStore, NAMES_DRAFT, Parking, Snapshot, SourceNames, Wal, WalEnd, departures, read_source_names,
+        survey, write_source_names,
     },
 };
 
@@ -53,7 +53,8 @@ pub(crate) fn recover(
     RecordedRelations::read(&*disk)?.check(catalog)?;
     Wal::remove_repeats(&*disk)?;
     let mut found = BTreeMap::new();
-    for (log, members) in logs_of(catalog, me)? {
+    departures::read(&*disk)?.keys().try_for_each(|log| departures::clear(&*disk, log))?;
+    for (log, members) in logs_of(&*disk, catalog, me)? {
         let files = LogFiles::new(disk.clone(), name(catalog, log));
         let (store, state) = open(log, files, policy(catalog, log, me), outlet)?;
         found.insert(log, (members, store, state));
@@ -111,8 +112,17 @@ fn replay(
     mut stores: BTreeMap<Publisher, &mut LogStore>,
 ) -> io::Result<Wal> {
     let ids = BTreeMap::from_iter(stores.keys().map(|&log| (name(catalog, log), log)));
-    let mut parking = Parking::default();
+    let (mut parking, departed) = (Parking::default(), departures::read_all(&**disk)?);
+    let is_from_before_departure = |log, term| {
+        let is_known = matches!(log, Publisher::Source(source) if catalog.source_name(source).is_some());
+        // The table of names loses a log that has departed.
+        let name = written_name(names, log).cloned().or_else(|| is_known.then(|| name(catalog, log)));
+        name.and_then(|name| departed.get(&name)).is_some_and(|&generation| term < first_term(generation))
+    };
     let wal = Wal::recover(disk.clone(), |written, vote, range| {
+        if !departed.is_empty() && is_from_before_departure(written, vote.term) {
+            return Ok(());
+        }
         let (log, name) = match (written_name(names, written), written) {
             (Some(name), _) => (ids.get(name).copied(), name.clone()),
             (None, _) if stores.contains_key(&written) => (Some(written), name(catalog, written)),
@@ -206,16 +216,31 @@ pub(crate) fn add_log(
     Ok(Replica::new(log, Group::new(log, members, me, store, catalog.layout.slack)?, state)?)
 }
 
-/// In their order, in which a new one is last.
-pub(crate) fn logs_of(
-    catalog: &Catalog,
-    me: NodeId,
-) -> Result<impl Iterator<Item = (Publisher, Members)> + use<>, Fatal> {
-    Ok(Members::of_all(&catalog.layout)?.into_iter().filter(move |(_, members)| members.contains(me)))
+/// The logs that a server is to have open, in their order: those that it [wants](is_wanted), and those of which a move has left it files,
+/// unless they have departed by a move that the catalog lacks.
+pub(crate) fn logs_of(disk: &dyn Disk, catalog: &Catalog, me: NodeId) -> Result<Vec<(Publisher, Members)>, Fatal> {
+    let (departed, mut logs) = (departures::read(disk)?, Vec::new());
+    for (log, members) in Members::in_set_of(catalog, me)? {
+        let (place, destination, name) = (catalog.logs.place(log), catalog.logs.destination(log), name(catalog, log));
+        let is_wanted = place.is_none() && destination.is_none() || is_wanted(catalog, me, log);
+        let coming = catalog.logs.moving.as_ref().filter(|_| destination.is_some_and(|set| set.contains(&me)));
+        let generation = coming.map(|it| it.generation).or(place.and_then(|it| Some(it.arrival?.generation)));
+        let is_open = match departed.get(&name) {
+            Some(&left_in) => is_wanted && generation > Some(left_in),
+            None => is_wanted || !disk.list_prefixed(&format!("{name}."))?.is_empty(),
+        };
+        logs.extend(is_open.then_some((log, members)));
+    }
+    Ok(logs)
+}
+
+/// Whether a server has a log, or is to get it.
+pub(crate) fn is_wanted(catalog: &Catalog, me: NodeId, log: Publisher) -> bool {
+    logs_at(catalog, me).contains(&log) || catalog.logs.destination(log).is_some_and(|set| set.contains(&me))
 }
 
 pub(crate) fn logs_at(catalog: &Catalog, server: NodeId) -> &[Publisher] {
-    if let NodeKind::Log { logs } = &catalog.layout.node(server).kind { logs } else { &[] }
+    catalog.layout.logs_at(server)
 }
 
 /// How a replica compacts its stream.
@@ -226,6 +251,7 @@ fn policy(catalog: &Catalog, log: Publisher, me: NodeId) -> Policy {
 
 /// Offers a log's stream, and reads all that it has outside the write-ahead log.
 fn open(log: Publisher, files: LogFiles, policy: Policy, outlet: &mut Outlet) -> Result<(LogStore, State), Fatal> {
+    departures::forget(&*files.disk, &files.log)?;
     outlet.offer(
         log,
         Stream::recover(files.disk.clone(), &format!("{}{}", survey::STREAM, files.log))?.with_policy(policy),

@@ -78,6 +78,7 @@ pub struct ProgramNode {
     load_patience: u64,
     /// The last cut of its stream when it last began to load.
     published: Option<(Epoch, Cut)>,
+    me: NodeId,
     inlet: Inlet,
     runner: Staging,
     images: Option<Box<Images>>,
@@ -220,6 +221,7 @@ impl ProgramNode {
             is_superseded,
             load_patience: Patience::LOAD,
             published,
+            me,
             inlet: setup.inlet(published.max(span.since)),
             runner: setup.runner(),
             images: None,

@@ -64,6 +64,19 @@ impl ProgramNode {
     }
 }
 
+impl ProgramNode {
+    /// Turns to the servers that its sources' logs have moved to, if any have. Trials begin anew.
+    fn follow_logs(&mut self, io: &mut dyn Io, layout: &cutwater_topology::Layout) {
+        let me = self.me;
+        if self.setup.inputs.iter_mut().filter_map(|input| input.follow_log(layout, me).then_some(())).count() > 0 {
+            self.inlet.follow_logs(io, layout, me);
+            self.absences.fetch.iter_mut().for_each(|fetch| fetch.inlet.follow_logs(io, layout, me));
+            self.state.end_trial(io);
+            self.tenant_trials.end(io);
+        }
+    }
+}
+
 impl Reconfigure for ProgramNode {
     fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
         self.setup.steps.shards.store(catalog.layout.shards, Relaxed);
@@ -75,6 +88,7 @@ impl Reconfigure for ProgramNode {
             self.relay_of.extend(catalog.relays_for(program, copy));
             (self.span, self.is_superseded) = (catalog.span(program), catalog.is_superseded(program));
             self.set_priority(io);
+            self.follow_logs(io, &catalog.layout);
         }
         Ok(())
     }

@@ -33,9 +33,12 @@ pub struct ConfirmedWrite {
 impl ConfirmedWrite {
     /// Whether a history of its cluster has gone on without it: in a branch that starts before it, and that its leader lacked.
     pub fn is_undone_by(&self, history: &History) -> bool {
+        // The set that a log has moved to lacks the branches of the one before.
+        let starts_before =
+            |start: &EntryId| start.index < self.entry.index && start.generation() >= self.entry.generation();
         history.branches.iter().flatten().any(|(id, branch)| {
             branch.is_taken
-                && branch.starts.get(&self.log).is_some_and(|start| start.index < self.entry.index)
+                && branch.starts.get(&self.log).is_some_and(starts_before)
                 && order(branch) > self.ancestry.last_unnamed
                 && !self.ancestry.branches.contains(id)
         })

@@ -57,8 +57,10 @@ impl History {
     pub fn is_beyond(&self, branch: &Branch) -> bool {
         let mut logs = branch.starts.iter().filter_map(|(log, start)| Some((self.logs.get(log)?, start))).peekable();
         let has_moved = branch.seats.iter().any(|(seat, then)| self.seats.get(seat) > Some(then));
+        // Another set may have one of the branch's logs by a move.
+        let is_of_its_set = self.seats.is_empty() || branch.seats.keys().any(|seat| self.seats.contains_key(seat));
         logs.peek().is_some() && has_moved
-            || logs.any(|(own, start)| own.end.term > start.term || own.committed > start.index)
+            || is_of_its_set && logs.any(|(own, start)| own.end.term > start.term || own.committed > start.index)
     }
 
     /// Whether it has gone on without a branch.

@@ -14,6 +14,16 @@ pub struct EntryId {
     pub index: u64,
 }
 
+impl EntryId {
+    /// The bits of a term from this one on say which [move](cutwater_topology::LogMove) of its log it follows.
+    pub const GENERATION_SHIFT: u32 = 32;
+
+    /// That of the last move before it, or 0.
+    pub fn generation(self) -> u64 {
+        self.term >> Self::GENERATION_SHIFT
+    }
+}
+
 /// The random id of the transactions that one leader of a source has written in one term.
 ///
 /// A log that is put back uses its positions and its terms again, but not its marks.

@@ -60,6 +60,8 @@ pub struct Report {
     pub floor_hold: Option<FloorHold>,
     /// What only a log server has.
     pub log: Option<LogReport>,
+    /// A log server's part in the move of logs that its catalog has.
+    pub moves: Option<MoveReport>,
     /// The servers that share a log with a log server, and that it does not hear.
     pub unheard: Vec<cutwater_runtime::NodeId>,
     /// The sources that a log server leads.
@@ -113,6 +115,28 @@ pub struct LogReport {
     pub disk_wait: Duration,
     /// Whether that is far longer than the last.
     pub is_disk_hung: bool,
+}
+
+/// How far a log server is with the move of some logs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveReport {
+    /// That of the move.
+    pub generation: u64,
+    /// Tells its process from any other.
+    pub nonce: u64,
+    /// The logs of which it has something to say.
+    pub logs: std::collections::BTreeMap<SourceId, Transit>,
+}
+
+/// What a server says of a log that is moving.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Transit {
+    /// Its copy keeps up with the log.
+    Near,
+    /// Its copy ends with this entry, which is on its disk.
+    Copied(crate::EntryId),
+    /// The old set has committed this entry, and will commit no other.
+    Sealed(crate::EntryId),
 }
 
 /// A program could not evaluate a cut.

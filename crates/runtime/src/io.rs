@@ -60,6 +60,8 @@ pub enum Service {
     Relay,
     /// A node that starts empty fetches the files of another copy, or an image of the version that it is to replace.
     Transfer,
+    /// A log server copies a log that is to move to it.
+    Copy,
 }
 
 /// One connection between two nodes, as one of them sees it.

@@ -248,7 +248,7 @@ impl Cluster {
     pub(crate) fn remove_node(&self, node: NodeId) {
         self.removed.borrow_mut().insert(node);
         self.world().kill(node);
-        if self.logs_at(node).is_empty() {
+        if !self.is_log_server(node) {
             self.world().disk(node).wipe();
         }
     }
@@ -281,12 +281,27 @@ impl Cluster {
         self.started.borrow().node(node).clone()
     }
 
-    pub(crate) fn logs_at(&self, node: NodeId) -> &[Publisher] {
-        if let Some(Node { kind: NodeKind::Log { logs }, .. }) = self.layout.nodes.get(&World::node(node)) {
-            logs
-        } else {
-            &[]
-        }
+    /// The layout by which faults find the log servers: the first, unless logs move.
+    pub(crate) fn layout_of_logs(&self) -> Arc<Layout> {
+        if self.spec.scales_logs { self.catalog().layout.clone() } else { self.layout.clone() }
+    }
+
+    pub(crate) fn logs_at(&self, node: NodeId) -> Vec<Publisher> {
+        self.layout_of_logs().logs_at(World::node(node)).to_vec()
+    }
+
+    /// Those of them that have been there since a version of the catalog, and are not on their way.
+    pub(crate) fn logs_kept_at(&self, node: NodeId, since: u64) -> Vec<Publisher> {
+        let places = self.catalog().logs.clone();
+        let stays = |log: &Publisher| {
+            places.destination(*log).is_none() && (places.changed_in <= since || places.place(*log).is_none())
+        };
+        self.logs_at(node).into_iter().filter(stays).collect()
+    }
+
+    pub(crate) fn is_log_server(&self, node: NodeId) -> bool {
+        let is_same = |&(id, _): &(NodeId, &Node)| World::node(id) == World::node(node);
+        self.started.borrow().iter().find(is_same).is_some_and(|(_, it)| matches!(it.kind, NodeKind::Log { .. }))
     }
 
     /// Waits until `condition` finds something, or else until the deadline.

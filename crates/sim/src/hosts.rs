@@ -8,7 +8,7 @@ use cutwater_gateway::{Reply, Request};
 use cutwater_log::LogServer;
 use cutwater_protocol::catalog::CatalogChange;
 use cutwater_runtime::simulated::World;
-use cutwater_topology::{Catalog, Host, HostChange, Member, Node, NodeKind, Placement, Publisher};
+use cutwater_topology::{Catalog, Host, HostChange, Member, Node, NodeKind, Place, Placement, Publisher};
 use fastrand::Rng;
 
 use crate::{
@@ -154,10 +154,7 @@ pub(crate) fn is_needed_by_a_move(cluster: &Cluster, host: &str) -> bool {
         let incarnation = layout.node(id).incarnation;
         leaving.contains(&id) || incarnation.0 > 0 && is_behind(World::machine(id, incarnation))
     };
-    layout.nodes_on(host).any(|(id, _)| {
-        let replicas = cluster.logs_at(id).iter().flat_map(|&log| layout.copies(log));
-        replicas.filter(|&other| other != id).any(is_moving)
-    })
+    layout.nodes_on(host).any(|(id, _)| layout.set_of(id).into_iter().filter(|&other| other != id).any(is_moving))
 }
 
 async fn drain_lost_hosts(cluster: &Cluster, rng: &mut Rng) {
@@ -168,13 +165,13 @@ async fn drain_lost_hosts(cluster: &Cluster, rng: &mut Rng) {
 
 /// Waits until all that was asked for is done, and no node is on a lost host.
 pub(crate) async fn settle(cluster: &Cluster) {
-    fail_on_timeout(cluster, "a host is not left, or the tenants are not divided anew");
+    fail_on_timeout(cluster, "a host is not left, the tenants are not divided anew, or the logs are not spread");
     let is_done = |catalog: &Catalog| {
         let (layout, open) = (&catalog.layout, open_hosts(cluster, catalog));
         let shards = layout.wanted_shards.unwrap_or(layout.shards);
         let stays =
             |node: &Node| open.contains(&index_of(&node.host)) && node.kind.shards().is_none_or(|of| of == shards);
-        layout.shards == shards && layout.nodes.values().all(stays)
+        layout.shards == shards && catalog.logs.asked_in.is_none() && layout.nodes.values().all(stays)
     };
     while !is_done(&cluster.catalog()) {
         drain_for_stuck_nodes(cluster).await;
@@ -199,16 +196,22 @@ fn open_hosts(cluster: &Cluster, catalog: &Catalog) -> Vec<usize> {
 }
 
 /// How much has changed in a run.
-pub(crate) fn counts(cluster: &Cluster) -> [(&'static str, u64); 6] {
+pub(crate) fn counts(cluster: &Cluster) -> [(&'static str, u64); 8] {
     let started = cluster.started.borrow();
     let moves = |is_counted: fn(&NodeKind) -> bool| {
         started.nodes.values().filter(|node| node.incarnation.0 > 0 && is_counted(&node.kind)).count() as u64
     };
+    let has_stayed = |it: &&Place| it.arrival.is_none_or(|arrival| arrival.generation < it.generation);
     [
         ("moves", moves(|_| true)),
         ("moves of log servers", moves(|kind| matches!(kind, NodeKind::Log { .. }))),
         ("moves of workers", moves(|kind| kind.partition().of > 1)),
         ("moves of examiners", moves(|kind| *kind == NodeKind::Examiner)),
+        (
+            "logs that have moved",
+            cluster.catalog().logs.moved.values().filter(|it| it.arrival.is_some()).count() as u64,
+        ),
+        ("logs that have stayed", cluster.catalog().logs.moved.values().filter(has_stayed).count() as u64),
         ("runs with other shards", cluster.catalog().layout.wanted_shards.is_some().into()),
         ("hosts lost", (cluster.hosts.len() - cluster.catalogs().len()) as u64),
     ]

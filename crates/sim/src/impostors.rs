@@ -81,7 +81,9 @@ impl Cluster {
     /// A log server's disk in another cluster of this layout, which has had up to a few leaders.
     fn foreign_disk(&self, rng: &mut Rng, server: NodeId) -> Image {
         let (mut world, settings) = (World::new(rng.u64(..)), self.settings());
-        let servers = Vec::from_iter(self.layout.nodes.keys().copied().filter(|&id| !self.logs_at(id).is_empty()));
+        let servers = Vec::from_iter(self.layout.nodes.keys().copied().filter(|&id| self.is_log_server(id)));
+        // A server that has been added gets the disk of one of the first.
+        let server = if self.spec.scales_logs && !servers.contains(&server) { servers[0] } else { server };
         for &id in &servers {
             let catalog = Catalog::first(self.network.clone(), self.layout.clone());
             world.add_at(id, "foreign", move |io| LogServer::new(io, catalog.clone(), id, settings));

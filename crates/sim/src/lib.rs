@@ -36,6 +36,7 @@ mod host_machine;
 mod hosts;
 mod images;
 mod impostors;
+mod log_moves;
 #[cfg(test)]
 mod lost_in_a_move;
 mod machines;
@@ -83,5 +84,5 @@ pub use history::Summary;
 pub use packed::run_packed;
 pub use scenario::{
     run, run_starved, run_with_causes, run_with_columns, run_with_failures, run_with_feeds, run_with_hosts,
-    run_with_revisions, run_with_tenant_gaps, run_with_trimming, run_with_workers,
+    run_with_log_moves, run_with_revisions, run_with_tenant_gaps, run_with_trimming, run_with_workers,
 };

@@ -48,21 +48,29 @@ impl Cluster {
 
     /// The latest machines that have been started for a log's three replicas.
     pub(crate) fn replicas(&self, log: Publisher) -> [NodeId; 3] {
-        let machines = self.layout.copies(log).into_iter().map(|replica| self.latest_machine(replica));
+        let machines = self.layout_of_logs().copies(log).into_iter().map(|replica| self.latest_machine(replica));
         Vec::from_iter(machines).try_into().expect("three replicas")
     }
 
-    /// Whether every host has these as a log's replicas.
-    pub(crate) fn all_know(&self, log: Publisher, replicas: &[NodeId]) -> bool {
-        let is_among =
-            |catalog: &Catalog, id| replicas.contains(&World::machine(id, catalog.layout.node(id).incarnation));
-        self.catalogs().iter().all(|catalog| self.layout.copies(log).into_iter().all(|id| is_among(catalog, id)))
+    /// The same for each set of which all have been started, with logs or without.
+    pub(crate) fn log_sets(&self) -> Vec<[NodeId; 3]> {
+        let sets =
+            self.layout_of_logs().log_sets().into_iter().filter(|set| set.iter().all(|&it| self.is_log_server(it)));
+        sets.map(|set| set.map(|server| self.latest_machine(server))).collect()
     }
 
-    /// Which of its logs' three replicas a machine has, if it is a log server's.
+    /// Whether every host has these machines as a set's.
+    pub(crate) fn all_know(&self, set: &[NodeId]) -> bool {
+        let has = |catalog: &Catalog, machine| {
+            let id = World::node(machine);
+            catalog.layout.nodes.get(&id).is_some_and(|node| World::machine(id, node.incarnation) == machine)
+        };
+        self.catalogs().iter().all(|catalog| set.iter().all(|&machine| has(catalog, machine)))
+    }
+
+    /// Which of its set's three a machine is, if it is a log server's.
     pub(crate) fn seat(&self, machine: NodeId) -> Option<usize> {
-        let replicas = self.layout.copies(*self.logs_at(machine).first()?);
-        replicas.iter().position(|&replica| replica == World::node(machine))
+        self.layout_of_logs().set_of(World::node(machine)).iter().position(|&replica| replica == World::node(machine))
     }
 
     /// Those that clients may call: each gateway's latest machine, and any earlier one that still runs.

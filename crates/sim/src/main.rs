@@ -14,7 +14,7 @@ use std::{
 use clap::Parser;
 use cutwater_sim::{
     Summary, run, run_packed, run_starved, run_with_causes, run_with_columns, run_with_failures, run_with_feeds,
-    run_with_hosts, run_with_revisions, run_with_tenant_gaps, run_with_trimming, run_with_workers,
+    run_with_hosts, run_with_log_moves, run_with_revisions, run_with_tenant_gaps, run_with_trimming, run_with_workers,
 };
 use tracing_subscriber::EnvFilter;
 
@@ -48,6 +48,9 @@ struct Arguments {
     /// Has hosts join, drain and die, nodes move, and the tenants divided anew, in runs of all those kinds.
     #[arg(long, conflicts_with_all = ["feeds", "failures", "workers", "revisions"])]
     hosts: bool,
+    /// With `--hosts`: also has sets of log servers come and go, and logs move between them.
+    #[arg(long, requires = "hosts")]
+    log_moves: bool,
     /// Gives tenants a quota `history` of a few diffs, in runs of several of those kinds.
     #[arg(long, conflicts_with_all = ["feeds", "failures", "workers", "revisions", "hosts"])]
     trimming: bool,
@@ -94,6 +97,7 @@ fn main() -> ExitCode {
         workers,
         revisions,
         hosts,
+        log_moves,
         trimming,
         causes,
         starved,
@@ -123,6 +127,7 @@ fn main() -> ExitCode {
         (_, true) => run_with_failures,
         _ if workers => run_with_workers,
         _ if revisions => run_with_revisions,
+        _ if log_moves => run_with_log_moves,
         _ if hosts => run_with_hosts,
         _ if causes => run_with_causes,
         _ if trimming => run_with_trimming,

@@ -179,6 +179,10 @@ impl Nemesis<'_> {
         let (nodes, layout) = (self.cluster.nodes(), self.cluster.started.borrow());
         let one = if rng.bool() { self.replicas(rng)[rng.usize(..3)] } else { nodes[rng.usize(..nodes.len())] };
         match (rng.u8(..12), &layout.node(one).kind) {
+            (0 | 1, NodeKind::Log { .. }) if self.cluster.spec.scales_logs => {
+                let set = self.replicas(rng);
+                rng.choose_multiple(set, 2 + usize::from(one.0 % 2 == 0))
+            }
             (0 | 1, NodeKind::Log { logs }) => {
                 rng.choose_multiple(self.cluster.replicas(logs[0]), 2 + usize::from(one.0 % 2 == 0))
             }
@@ -186,7 +190,7 @@ impl Nemesis<'_> {
             (0 | 1, NodeKind::Query { shard, .. }) => layout.evaluators(*shard),
             (2, _) => nodes.into_iter().filter(|_| rng.bool()).collect(),
             (3, NodeKind::Log { .. }) => nodes,
-            (3, _) => nodes.into_iter().filter(|&node| self.cluster.logs_at(node).is_empty()).collect(),
+            (3, _) => nodes.into_iter().filter(|&node| !self.cluster.is_log_server(node)).collect(),
             (4..8, _) if self.cluster.spec.has_hosts => {
                 self.cluster.machines_on(self.cluster.host_of(one, &layout.node(one).host))
             }
@@ -196,13 +200,16 @@ impl Nemesis<'_> {
 
     /// The three servers of some log.
     pub(crate) fn replicas(&self, rng: &mut Rng) -> [NodeId; 3] {
+        if self.cluster.spec.scales_logs {
+            return rng.choice(self.cluster.log_sets()).expect("a set");
+        }
         let logs = self.cluster.nodes().into_iter().filter_map(|node| self.cluster.logs_at(node).first().copied());
         let log = rng.choice(Vec::from_iter(logs)).expect("a log");
         self.cluster.replicas(log)
     }
 
     /// Cuts a side off from each other node with the chance `reach`.
-    fn partition(&self, side: &[NodeId], [outward, inward]: [bool; 2], reach: f32) {
+    pub(crate) fn partition(&self, side: &[NodeId], [outward, inward]: [bool; 2], reach: f32) {
         let others = self.cluster.machines().into_iter().filter(|node| !side.contains(node));
         let mut world = self.cluster.world();
         for other in others {
@@ -225,7 +232,7 @@ impl Nemesis<'_> {
         }
     }
 
-    async fn damage(&self, rng: &mut Rng, fault: Fault, nodes: &[NodeId]) {
+    pub(crate) async fn damage(&self, rng: &mut Rng, fault: Fault, nodes: &[NodeId]) {
         let expendable = |node: &&NodeId| self.cluster.seat(**node).is_none_or(|seat| seat == self.lossy_replica);
         let backup = |&node| (node, self.cluster.world().disk(node).snapshot());
         let backups: Vec<_> = nodes.iter().filter(expendable).map(backup).collect();
@@ -289,7 +296,8 @@ impl Nemesis<'_> {
         cluster.world().note(restarted).clear();
         cluster.start(restarted);
         let (began, deaths) = (cluster.now(), cluster.world().deaths(down));
-        let none_moves = || cluster.all_know(cluster.logs_at(down)[0], &replicas);
+        let version = cluster.catalog().version;
+        let none_moves = || cluster.all_know(&replicas);
         let (none_was_moving, twins) = (none_moves(), cluster.impostors.twins_ended());
         self.sleep_up_to(rng, MAX_FAULT_TIME).await;
         // Another fault's end may have started it meanwhile, or another machine may have had a replica's seat.
@@ -299,7 +307,10 @@ impl Nemesis<'_> {
             && none_moves()
             && twins == cluster.impostors.twins_started()
         {
-            cluster.history().outages.push(Outage { logs: cluster.logs_at(down).to_vec(), time: began..cluster.now() });
+            cluster
+                .history()
+                .outages
+                .push(Outage { logs: cluster.logs_kept_at(down, version), time: began..cluster.now() });
         }
         self.heal(&[down], false);
     }

@@ -61,6 +61,8 @@ pub(crate) struct RandomNetwork {
     /// Whether those may add columns, and how many they have.
     pub(crate) gains_columns: bool,
     pub(crate) added: usize,
+    /// Whether sets of log servers come and go, and logs move between them. It needs hosts.
+    pub(crate) scales_logs: bool,
     /// Whether log servers restart during the long absence of a mate.
     pub(crate) has_absences: bool,
     /// Whether programs write images, however small they are, and empty nodes fetch from others.

@@ -114,7 +114,7 @@ mod tests {
 
     /// Restarts, pauses or cuts off one node after another. Log servers and gateways are spared, so that no write is in doubt.
     async fn disturb(cluster: &Cluster, mut rng: Rng, faults: &Cell<usize>) {
-        let nodes = Vec::from_iter(cluster.nodes().into_iter().filter(|&node| cluster.logs_at(node).is_empty()));
+        let nodes = Vec::from_iter(cluster.nodes().into_iter().filter(|&node| !cluster.is_log_server(node)));
         let nodes = Vec::from_iter(nodes.into_iter().filter(|node| !cluster.gateways().contains(node)));
         loop {
             let node = nodes[rng.usize(..nodes.len())];

@@ -16,8 +16,7 @@ pub(crate) fn check(cluster: &Cluster, silent: &[NodeId], are_latest: bool) {
     if catalog.staged.is_some() {
         return;
     }
-    let servers =
-        cluster.nodes().into_iter().filter(|node| !cluster.logs_at(*node).is_empty() && !silent.contains(node));
+    let servers = cluster.nodes().into_iter().filter(|node| cluster.is_log_server(*node) && !silent.contains(node));
     let copy = |server: NodeId| {
         let disk = SimulatedDisk::new(0);
         disk.restore(cluster.world().disk(server).image());

@@ -29,8 +29,7 @@ const IDLE: Duration = Duration::from_secs(20);
 
 pub(crate) async fn restore_the_logs(rng: &mut Rng, mut writer: Writer<'_>, mut subscriber: Subscriber<'_>) {
     let cluster = writer.cluster;
-    let (derived, logs): (Vec<_>, Vec<_>) =
-        cluster.nodes().into_iter().partition(|&node| cluster.logs_at(node).is_empty());
+    let (derived, logs): (Vec<_>, Vec<_>) = cluster.nodes().into_iter().partition(|&node| !cluster.is_log_server(node));
     subscriber.register(false).await;
     write_and_follow(rng, 0, &mut writer, &mut subscriber).await;
     subscriber.acknowledge().await;
@@ -131,7 +130,9 @@ pub(crate) async fn lose_two_folders(nemesis: &Nemesis<'_>, rng: &mut Rng) {
 fn is_at_rest(cluster: &Cluster, set: &[NodeId; 3]) -> bool {
     let has_caught_up = |&it: &NodeId| cluster.world().try_role::<LogServer>(it).is_some_and(|it| !it.is_recovering());
     set.iter().all(has_caught_up)
-        && cluster.all_know(cluster.logs_at(set[0])[0], set)
+        && cluster.all_know(set)
+        && !cluster.logs_at(set[0]).is_empty()
+        && cluster.catalog().logs.asked_in.is_none()
         && cluster.catalog().leaving.is_empty()
 }
 
@@ -146,7 +147,7 @@ async fn expect_a_wait(cluster: &Cluster, rng: &mut Rng, set: [NodeId; 3]) {
     }
     cluster.sleep(random_duration(rng, IDLE)).await;
     let mut history = cluster.history();
-    history.outages.push(Outage { logs: cluster.logs_at(set[0]).to_vec(), time: began..cluster.now() });
+    history.outages.push(Outage { logs: cluster.logs_at(set[0]), time: began..cluster.now() });
     history.waits += 1;
 }
 

@@ -20,7 +20,7 @@ use crate::{
     Summary,
     cluster::{Cluster, Task, alongside, join_all, task},
     failures::{Failures, outlast_a_failure, stand_and_mend},
-    hosts, images,
+    hosts, images, log_moves,
     nemesis::{Fault, Nemesis},
     operator::{Operator, settle},
     partial, promises,
@@ -74,6 +74,11 @@ pub fn run_with_columns(seed: u64) -> Summary {
 /// Any of those, while hosts join, drain and die, nodes move, and the tenants are divided anew.
 pub fn run_with_hosts(seed: u64) -> Summary {
     run_seed(seed, RandomNetwork::with_hosts)
+}
+
+/// The same, while sets of log servers come and go, and logs move between them.
+pub fn run_with_log_moves(seed: u64) -> Summary {
+    run_seed(seed, |rng| RandomNetwork { scales_logs: true, ..RandomNetwork::with_hosts(rng) })
 }
 
 /// Some of those, with a quota `history` of a few diffs. A cursor may then get a merged diff within the retention.
@@ -231,7 +236,7 @@ async fn run_scenario(cluster: &Cluster, mut rng: Rng, disturb: impl AsyncFnOnce
         let subscriber = Subscriber::new(cluster, rng.fork(), TENANTS[1], 2);
         restore_the_logs(&mut rng, writer, subscriber).await;
     }
-    let has_only_sources = |node| matches!(cluster.logs_at(node), [Publisher::Source(_), ..]);
+    let has_only_sources = |node| matches!(cluster.logs_at(node)[..], [Publisher::Source(_), ..]);
     if cluster.nodes().into_iter().any(has_only_sources) {
         let writer = writer(&mut rng, source, Some("partly restored"));
         let subscriber = Subscriber::new(cluster, rng.fork(), TENANTS[2], 2);
@@ -257,6 +262,10 @@ pub(crate) async fn run_fault_phases(cluster: &Cluster, mut rng: Rng) {
     }
     // Most runs inject faults into a cluster that works, and some into one that is starting for the first time.
     cluster.sleep(Duration::from_secs(if rng.u8(..8) == 0 { 0 } else { 3 })).await;
+    if cluster.spec.scales_logs && rng.bool() {
+        log_moves::scale(cluster, &mut rng).await;
+        cluster.sleep(random_duration(&mut rng, Duration::from_secs(8))).await;
+    }
     let phases = [1, 1, 1, 2, 3][rng.usize(..5)];
     for phase in 1..=phases {
         cluster.limit.set((Duration::MAX, ""));
@@ -313,6 +322,10 @@ async fn suffer_and_heal(nemesis: &Nemesis<'_>, rng: &mut Rng) {
     let mut operators = Vec::from_iter((0..operators).map(|_| task(Operator { cluster, rng: rng.fork() }.run())));
     if cluster.spec.has_hosts {
         operators.push(task(hosts::operate(cluster, rng.fork())));
+    }
+    if cluster.spec.scales_logs {
+        operators.push(task(log_moves::operate(cluster, rng.fork())));
+        tasks.push(task(log_moves::cut_moves_short(nemesis, rng.fork())));
     }
     alongside(join_all(tasks), join_all(operators)).await;
     if cluster.is_short_of_memory.replace(false) {

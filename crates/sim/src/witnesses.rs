@@ -38,7 +38,7 @@ fn assert_is_behind(cluster: &Cluster, server: NodeId, witness: &str) {
 fn go_back_beside(hosts: usize, witness: usize, pause: Duration) {
     tell(hosts, async |cluster, _| {
         cluster.hears_hosts.set(true);
-        let servers = Vec::from_iter(cluster.nodes().into_iter().filter(|&node| !cluster.logs_at(node).is_empty()));
+        let servers = Vec::from_iter(cluster.nodes().into_iter().filter(|&node| cluster.is_log_server(node)));
         let old = snapshot(cluster, &servers);
         await_a_write(cluster).await;
         cluster.sleep(LONG / 4).await;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use cutwater_sim::{
     Summary, run, run_packed, run_starved, run_with_causes, run_with_columns, run_with_failures, run_with_feeds,
-    run_with_hosts, run_with_revisions, run_with_tenant_gaps, run_with_trimming, run_with_workers,
+    run_with_hosts, run_with_log_moves, run_with_revisions, run_with_tenant_gaps, run_with_trimming, run_with_workers,
 };
 use test_case::{test_case, test_matrix};
 
@@ -63,6 +63,11 @@ fn seeds_with_hosts_that_change_keep_every_promise(part: u64) {
 }
 
 #[test_matrix(1..=3)]
+fn seeds_with_logs_that_move_keep_every_promise(part: u64) {
+    ten(part).for_each(|seed| _ = run_with_log_moves(seed));
+}
+
+#[test_matrix(1..=3)]
 fn seeds_with_a_small_history_keep_every_promise(part: u64) {
     ten(part).for_each(|seed| _ = run_with_trimming(seed));
 }
@@ -86,6 +91,7 @@ fn replays_agree_though_waits_changes_and_failures_are_packed_together(part: u64
 #[test_case(run_with_revisions, 60, &["revisions", "revisions discarded", "rollbacks", "adoptions"]; "revisions")]
 #[test_case(run_with_columns, 30, &["added columns", "continued writes"]; "columns")]
 #[test_case(run_with_hosts, 30, &["moves of log servers", "moves of workers", "runs with other shards", "revisions"]; "hosts")]
+#[test_case(run_with_log_moves, 30, &["logs that have moved", "logs that have stayed"]; "logs")]
 #[test_case(run_packed, 40, &["replayed diffs that are merged", "replayed diffs that add queries", "replayed diffs with tenants behind"]; "packed")]
 fn the_seeds_reach_the_rarer_events(run: fn(u64) -> Summary, seeds: u64, events: &[&str]) {
     let mut missing = events.to_vec();

@@ -41,7 +41,7 @@ use cutwater_runtime::{
     failover::{Lead, Outcome},
     slowness::{LATE, Penalty},
 };
-use cutwater_topology::{GapScope, Publisher};
+use cutwater_topology::{GapScope, Layout, Publisher};
 
 use crate::{
     Extent, Input, Selection,
@@ -426,6 +426,20 @@ impl Follower {
             let wait = if rounds == 0 { Duration::ZERO } else { FIRST_RETRY * (1 << (rounds - 1).min(8)) };
             self.retry_at = now + wait.min(LONGEST_RETRY);
         }
+    }
+
+    /// Its log has moved to these servers. It leaves the others as if their links had closed.
+    pub(crate) fn relocate(&mut self, io: &mut dyn Io, Input { copies, names, .. }: &Input) {
+        self.links().for_each(|link| io.close(link));
+        self.on_closed(io.now(), self.current);
+        self.copies = copies.iter().copied().map(CopyLink::new).collect();
+        (self.names, self.gone) = (names.clone(), vec![None; copies.len()]);
+        (self.current, self.sender, self.candidate, self.disconnects, self.retry_at) = (0, None, None, 0, io.now());
+    }
+
+    /// Whether it follows a source's log, which has left its servers.
+    pub(crate) fn has_left(&self, layout: &Layout) -> bool {
+        matches!(self.publisher, Publisher::Source(_)) && !layout.logs_at(self.copies[0].node).contains(&self.publisher)
     }
 
     /// A copy lacks what comes after the frontier. Returns whether it has said so before.

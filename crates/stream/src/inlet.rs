@@ -59,6 +59,17 @@ impl Input {
         offered.into_values().map(input).collect()
     }
 
+    /// Takes the servers that a source's log has in a later layout. Returns whether those are others.
+    pub fn follow_log(&mut self, layout: &Layout, reader: NodeId) -> bool {
+        let has_moved =
+            matches!(self.publisher, Publisher::Source(_)) && !layout.logs_at(self.copies[0]).contains(&self.publisher);
+        if has_moved {
+            self.copies = layout.copies_for(reader, self.publisher);
+            self.names = self.copies.iter().map(|&copy| layout.node(copy).name.clone()).collect();
+        }
+        has_moved
+    }
+
     /// The inputs that bring `reader` these selections: those of each publisher among them.
     pub fn gather(
         layout: &Layout,
@@ -449,6 +460,15 @@ impl Inlet {
             deadline = deadline.min(self.followers[input].poll(io, frontier, self.multiplexer.wants(input)));
         }
         deadline
+    }
+
+    /// Turns to the servers that the sources' logs have in a later layout.
+    pub fn follow_logs(&mut self, io: &mut dyn Io, layout: &Layout, reader: NodeId) {
+        for follower in &mut self.followers {
+            if follower.has_left(layout) {
+                follower.relocate(io, &Input::partitions(layout, reader, follower.publisher(), &[])[0]);
+            }
+        }
     }
 
     /// Says whether a first copy or a watch reads the node. If that is a standby, it then soon takes its cuts one by one.

@@ -187,6 +187,14 @@ impl Outlet {
         }
     }
 
+    /// Serves a stream no more, and deletes it.
+    pub fn withdraw(&mut self, io: &mut dyn Io, publisher: Publisher) -> Result<(), Fatal> {
+        self.close_readers(io, publisher);
+        self.polled.remove(&publisher);
+        self.timers.retain(|&(_, of)| of != publisher);
+        self.offers.remove(&publisher).expect("a stream that is on offer").stream.discard()
+    }
+
     fn close_readers(&mut self, io: &mut dyn Io, publisher: Publisher) {
         for link in Vec::from_iter(self.offers[&publisher].readers.keys().copied()) {
             io.close(link);

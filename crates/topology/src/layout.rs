@@ -244,6 +244,9 @@ impl Layout {
         let mut families = BTreeMap::<_, BTreeMap<usize, Vec<NodeId>>>::new();
         for (id, node) in self.iter() {
             let (family, copy) = match node.kind {
+                NodeKind::Log { ref logs } if logs.is_empty() => {
+                    ((usize::MAX - self.set_of(id)[0].0, None, None), id.0)
+                }
                 NodeKind::Log { ref logs } => ((0, logs.first().copied(), None), id.0),
                 NodeKind::Gateway => ((1, None, None), id.0),
                 NodeKind::Query { shard, copy } => ((2, None, Some(shard)), copy),

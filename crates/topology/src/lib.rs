@@ -34,8 +34,9 @@ mod wiring;
 
 pub use balance::{Balancer, Placed};
 pub use catalog::{
-    Catalog, CatalogStamp, HasFacts, HostChange, HostError, Outcome, Reconfigure, Revision, RevisionId, Revocations,
-    Revoked, Span, StageError, StageOptions, Staged, TooManyRevocations,
+    Arrival, Catalog, CatalogStamp, HasFacts, HostChange, HostError, LogMove, LogPlaces, LogSet, Outcome, Place,
+    Reconfigure, Revision, RevisionId, Revocations, Revoked, Span, StageError, StageOptions, Staged,
+    TooManyRevocations,
 };
 pub use cut::{Cut, Epoch, Position};
 pub use definition::{Definition, LoadError};

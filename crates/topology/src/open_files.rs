@@ -31,6 +31,10 @@ impl Catalog {
         let relays = self.all_revisions().next_back().map_or(0, |latest| layout.wanted_relays(&latest.network));
         let copies = layout.evaluators(Shard::Operator).len();
         let nodes = gateways + copies * (shards + relays.saturating_sub(layout.relays(0).len()));
-        layout.open_files_needed() + FILES_PER_NODE * nodes as u64
+        let (has, wanted) = (layout.log_sets().len(), self.wanted_log_sets());
+        // Fewer sets have more logs each.
+        let logs = if wanted < has { self.source_ids().count().div_ceil(wanted.max(2) - 1) as u64 } else { 0 };
+        let gathered = FILES_PER_NODE * layout.nodes.len() as u64 + FILES_PER_LOG * logs + SPARE_FILES;
+        layout.open_files_needed().max(gathered) + FILES_PER_NODE * (nodes + 3 * wanted.saturating_sub(has)) as u64
     }
 }

@@ -49,12 +49,16 @@ pub struct Reshard {
     access: Access,
 }
 
-/// Add or remove gateways while the cluster serves, and wait until there are so many
+/// Add or remove gateways or log servers while the cluster serves, and wait until there are so many
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("kind").required(true))]
 pub struct Scale {
     /// How many gateways there are to be
-    #[arg(long, value_name = "N")]
-    gateways: u32,
+    #[arg(long, value_name = "N", group = "kind")]
+    gateways: Option<u32>,
+    /// How many log servers, a multiple of 3. The sources' logs move to them by their load. From 6 on, three have no source
+    #[arg(long, value_name = "N", group = "kind")]
+    log_servers: Option<u32>,
     #[command(flatten)]
     access: Access,
 }
@@ -119,19 +123,45 @@ impl Reshard {
 impl Scale {
     pub fn run(self) -> Result<()> {
         let client = self.access.client(Subject::Operator)?;
-        client.set_gateways(self.gateways)?;
+        match (self.gateways, self.log_servers) {
+            (Some(wanted), _) => Scale::gateways(client, wanted),
+            (None, wanted) => Scale::log_servers(client, wanted.expect("one of the two is required")),
+        }
+    }
+
+    fn log_servers(client: Client, wanted: u32) -> Result<()> {
+        client.set_log_servers(wanted)?;
+        let (mut has_been_wanted, began) = (false, Instant::now());
+        wait(client, |status| {
+            ensure!(
+                status.wanted_log_servers == wanted || !has_been_wanted && began.elapsed() < SHOWN_WITHIN,
+                "another number of log servers has been asked for"
+            );
+            has_been_wanted = status.wanted_log_servers == wanted;
+            let servers = status.nodes.iter().filter(|node| node.role == "log");
+            let mut awaited =
+                Vec::from_iter(servers.filter(|it| it.health != Health::Healthy).map(|it| it.name.clone()));
+            awaited.push("the logs to move".to_owned());
+            Ok(if has_been_wanted && !status.scaling_logs { Vec::new() } else { awaited })
+        })?;
+        tell!("the logs are on {wanted} log servers");
+        crate::report_json(&json!({"log_servers": wanted}))
+    }
+
+    fn gateways(client: Client, wanted: u32) -> Result<()> {
+        client.set_gateways(wanted)?;
         let (mut has_been_wanted, began) = (false, Instant::now());
         let (mut places, mut down) = (Vec::new(), Vec::new());
         wait(client, |status| {
             ensure!(
-                status.wanted_gateways == self.gateways || !has_been_wanted && began.elapsed() < SHOWN_WITHIN,
+                status.wanted_gateways == wanted || !has_been_wanted && began.elapsed() < SHOWN_WITHIN,
                 "another number of gateways has been asked for"
             );
-            has_been_wanted = status.wanted_gateways == self.gateways;
+            has_been_wanted = status.wanted_gateways == wanted;
             let gateways = || status.nodes.iter().filter(|node| node.role == "gateway");
             places = gateways().map(|node| format!("{}:{}", node.host, node.port)).collect();
-            if !has_been_wanted || places.len() != self.gateways as usize {
-                return Ok(vec![counted(self.gateways as usize, "gateway")]);
+            if !has_been_wanted || places.len() != wanted as usize {
+                return Ok(vec![counted(wanted as usize, "gateway")]);
             }
             let is_up = |name| status.hosts.iter().any(|host| host.name == name && host.processes.is_some());
             let unready = || gateways().filter(|it| matches!(it.health, Health::Silent | Health::Loading));
@@ -142,7 +172,7 @@ impl Scale {
         for place in down {
             tell!("the one at {place} does not serve, as its host is down");
         }
-        crate::report_json(&json!({"gateways": self.gateways}))
+        crate::report_json(&json!({"gateways": wanted}))
     }
 }
 

@@ -50,6 +50,9 @@ impl Status {
             single_points_of_failure,
             shards,
             wanted_shards,
+            wanted_log_servers,
+            scaling_logs,
+            advised_log_servers,
             format,
             revision,
             staged,
@@ -107,6 +110,14 @@ impl Status {
         }
         if shards != wanted_shards {
             writeln!(out, "the tenants are going from {shards} shards to {wanted_shards}")?;
+        }
+        if scaling_logs {
+            writeln!(out, "the logs are being spread over {wanted_log_servers} log servers")?;
+        } else if let Some(count) = advised_log_servers {
+            writeln!(
+                out,
+                "hosts have joined; to spread the writes over them, run `cutwater scale --log-servers {count}`"
+            )?;
         }
         describe_builds(format, &hosts).try_for_each(|line| writeln!(out, "{line}"))?;
         for view in views.iter().filter(|view| !view.pace.held_back_by.is_empty()) {

@@ -537,7 +537,8 @@ impl Role for Gateway {
             | Service::Doubts
             | Service::Files
             | Service::Relay
-            | Service::Transfer => io.close(link),
+            | Service::Transfer
+            | Service::Copy => io.close(link),
         }
         Ok(())
     }

@@ -75,7 +75,11 @@ impl OwnHistory {
     pub(super) fn mark_taken(&mut self, disk: &dyn Disk) -> io::Result<bool> {
         let own = &self.history;
         let has_commit = |(log, start): (_, &EntryId)| own.logs.get(log).is_some_and(|it| it.committed > start.index);
-        let taken = own.branches.iter().flatten().filter(|(_, it)| !it.is_taken && it.starts.iter().any(has_commit));
+        let taken = own
+            .branches
+            .iter()
+            .flatten()
+            .filter(|(_, it)| !it.is_taken && it.seats.contains_key(&self.me) && it.starts.iter().any(has_commit));
         let taken = Vec::from_iter(taken.map(|(&id, branch)| (id, Branch { is_taken: true, ..branch.clone() })));
         self.change(disk, taken, &[])
     }

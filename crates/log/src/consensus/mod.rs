@@ -8,6 +8,7 @@
 //!
 //! - The members never change. A replica that moves to another host keeps its seat, and a [`fence`] shuts out the old one.
 //!   Before that, the other two take over all that it has helped to commit: see `group/handover.rs`.
+//!   A whole log moves to another set of servers by a copy, and a term in which it is sealed: see `group/transit.rs`.
 //!   A machine that is replaced under its name is shut out by a later [`tenure`].
 //! - A replica may restart with an empty or an old disk, because it runs the [`recovery`] protocol after every start,
 //!   unless a [`note`] in its machine's memory shows that the disk is neither.
@@ -42,7 +43,7 @@ mod witnesses;
 pub(crate) use branches::is_of_another_server;
 pub use branches::read_history;
 pub(crate) use confirmed::{ConfirmedWrites, Witness};
-pub(crate) use group::{Conditions, ConfirmedRead, Group, SILENT_TICKS, TICK};
+pub(crate) use group::{Conditions, ConfirmedRead, Group, Piece, SILENT_TICKS, TICK, Want, first_term};
 pub use identity::identify;
 pub(crate) use identity::{Identity, cluster_of};
 pub(crate) use members::Members;

@@ -38,6 +38,8 @@ pub(crate) struct Coverage {
     pub(crate) wal: WalEnd,
     /// With that it has all that was promised in so many of its logs, from the first on.
     pub(crate) logs: usize,
+    /// Those are counted as they were placed by the move of this generation, the last to be concluded.
+    pub(crate) generation: u64,
 }
 
 /// What a process asks of the voucher.

@@ -24,7 +24,7 @@ use cutwater_runtime::{
     Address, AddressBook, Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service, decode, decode_next,
     encode_into,
 };
-use cutwater_topology::{Layout, NodeKind, Publisher};
+use cutwater_topology::{Catalog, Layout, NodeKind, Publisher};
 use serde::{Deserialize, Serialize};
 
 use self::admission::{Greeted, Phase, Standing};
@@ -119,6 +119,11 @@ pub(crate) enum PeerMessage {
     Sleep(EntryId),
     /// To the leader: send them again.
     Wake,
+    /// At each tick: I am in this sealed term, on my disk too, and my log ends here.
+    Sealed {
+        term: u64,
+        end: EntryId,
+    },
 }
 
 /// What a server tells its peers: at each tick those that share a log with it or hold the cut log, and the others when
@@ -153,6 +158,8 @@ pub(crate) struct Peers {
     identity: Identity,
     /// Those of every log.
     servers: BTreeMap<Publisher, Vec<NodeId>>,
+    /// The logs that are on their way to other servers.
+    moving: BTreeSet<Publisher>,
     phase: Phase,
     /// Whether its mates knew only of its predecessor's tenures when it took its own.
     has_first_tenure: bool,
@@ -174,7 +181,7 @@ pub(crate) struct Peers {
     voucher: Option<NodeId>,
     resumption: Option<Resumption>,
     /// For [`Peers::take_resumed`].
-    resumed_logs: Option<usize>,
+    resumed_logs: Option<Coverage>,
     /// Until its roll call is over, if that is to hear the hosts.
     pub(crate) hosts: Option<HostWitnesses>,
     /// If it has the cut log, and is to hear the hosts.
@@ -221,35 +228,16 @@ impl Peers {
         damaged: BTreeSet<Publisher>,
         may_found: bool,
     ) -> Result<Self, Fatal> {
-        let logs = |id| if let NodeKind::Log { logs } = &layout.node(id).kind { Some(logs) } else { None };
-        let own = logs(me).expect("a log server");
-        let peer = |id| {
-            let (is_mate, holds_cuts) =
-                (logs(id)?.iter().any(|log| own.contains(log)), logs(id)?.contains(&Publisher::Cuts));
-            let dialer = (me < id).then(|| ReconnectingLink::new(id, Service::Replication));
-            let peer = Peer {
-                is_mate,
-                holds_cuts,
-                dialer,
-                admitted: None,
-                pending: None,
-                forked: None,
-                heard: Instant::START,
-                saved: Tenures::default(),
-                frames: Vec::new(),
-            };
-            (id != me && (is_mate || holds_cuts || own.contains(&Publisher::Cuts))).then_some((id, peer))
-        };
         let tenures = Tenures::recover(&*io.disk());
-        let peers = BTreeMap::from_iter(layout.nodes.keys().copied().filter_map(peer));
         let own = OwnHistory::recover(&*io.disk(), me);
         let mut peers = Peers {
-            peers,
+            peers: BTreeMap::new(),
             me,
             own_address: layout.node(me).address(),
             fence: Fence::recover(io)?,
             identity: identity.with_entries(has_entries),
             servers: BTreeMap::new(),
+            moving: BTreeSet::new(),
             phase: Phase::Starting { obstacle: None, since: io.now(), is_undone: false },
             has_first_tenure: false,
             sealer: Sealer::recover(io, has_entries)?,
@@ -279,8 +267,36 @@ impl Peers {
         Ok(peers)
     }
 
-    /// Takes note of which log servers have which logs in a layout, and which have moved.
+    /// Takes note of which log servers there are in a layout, which logs they have, and which have moved.
     pub(crate) fn follow(&mut self, io: &mut dyn Io, layout: &Layout) -> io::Result<()> {
+        let (me, own, set) = (self.me, layout.logs_at(self.me), layout.set_of(self.me));
+        for (id, mut peer) in self.peers.extract_if(.., |id, _| !layout.nodes.contains_key(id)) {
+            let greeted = peer.admitted.iter().chain(&peer.pending).map(|greeted| greeted.link);
+            let links = BTreeSet::from_iter(greeted.chain(peer.dialer.as_ref().and_then(ReconnectingLink::link)));
+            links.into_iter().for_each(|link| drop(peer.close(io, link)));
+            self.newly_shut_out.push(id);
+        }
+        for (id, _) in layout.iter().filter(|&(id, node)| id != me && matches!(node.kind, NodeKind::Log { .. })) {
+            let (logs, is_new) = (layout.logs_at(id), !self.peers.contains_key(&id));
+            let is_mate = is_new && (set.contains(&id) || logs.iter().any(|log| own.contains(log)));
+            let holds_cuts = logs.contains(&Publisher::Cuts);
+            if is_new && (is_mate || holds_cuts || own.contains(&Publisher::Cuts)) {
+                let dialer = (me < id).then(|| ReconnectingLink::new(id, Service::Replication));
+                let (admitted, pending, forked, saved, frames) = Default::default();
+                let peer = Peer {
+                    is_mate,
+                    holds_cuts,
+                    dialer,
+                    admitted,
+                    pending,
+                    forked,
+                    heard: Instant::START,
+                    saved,
+                    frames,
+                };
+                self.peers.insert(id, peer);
+            }
+        }
         self.servers.clear();
         for (id, node) in layout.iter() {
             let NodeKind::Log { logs } = &node.kind else { continue };
@@ -289,6 +305,16 @@ impl Peers {
         let is_log_server = |&(node, _): &(NodeId, &Address)| matches!(layout.node(node).kind, NodeKind::Log { .. });
         let addresses = layout.addresses();
         self.learn(io, &addresses.iter().filter(is_log_server).map(|(node, address)| (node, address.clone())).collect())
+    }
+
+    /// Takes note of which logs are on their way.
+    pub(crate) fn follow_moves(&mut self, catalog: &Catalog) {
+        self.moving = catalog.logs.moving.iter().flat_map(|it| it.to.keys().copied().map(Publisher::Source)).collect();
+    }
+
+    /// The servers of its set, or with which it shares a log.
+    pub(crate) fn mate_ids(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().filter(|(_, peer)| peer.is_mate).map(|(&id, _)| id)
     }
 
     /// The servers that have a new link, perhaps after a restart. Nothing more comes of any earlier one.
@@ -345,8 +371,11 @@ impl Peers {
 
     /// Takes an event on a link of `Service::Replication`.
     pub(crate) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<PeerEvent, Fatal> {
-        let peer =
-            self.peers.get_mut(&link.peer).ok_or_else(|| Fatal::protocol("replication with a node that is no peer"))?;
+        // It has been removed, or is yet to be heard of.
+        let Some(peer) = self.peers.get_mut(&link.peer) else {
+            io.close(link);
+            return Ok(PeerEvent::Received(Vec::new()));
+        };
         let Event::Received(frame) = event else { return Ok(peer.on_closed(link)) };
         let is_admitted = peer.link() == Some(link);
         if is_admitted {
@@ -372,7 +401,7 @@ impl Peers {
 
     /// Queues an envelope, if there is a link.
     pub(crate) fn send(&mut self, to: NodeId, envelope: &Envelope) {
-        self.peers.get_mut(&to).expect("a log server").send(envelope);
+        self.peers.get_mut(&to).into_iter().for_each(|peer| peer.send(envelope));
     }
 
     /// Sends the cut log's servers a write that is about to be confirmed, ahead of its answer. Those without a link hear of it on the next.

@@ -50,6 +50,9 @@ pub(crate) struct Testimony {
     pub(crate) cut: Cut,
     /// The version of its host's catalog.
     pub(crate) catalog: u64,
+    /// The last version that has begun or concluded a move of logs, by that catalog, and whether one is under way.
+    pub(crate) logs_moved_in: u64,
+    pub(crate) are_logs_moving: bool,
     /// The moves that other hosts have told of, and that catalog lacks.
     pub(crate) successions: Vec<Succession>,
 }
@@ -140,6 +143,8 @@ pub(crate) enum Lack {
 /// The answers so far.
 pub(super) struct RollCall<'a> {
     pub(super) me: NodeId,
+    /// It and its mates.
+    pub(super) set: BTreeSet<NodeId>,
     pub(super) servers: &'a BTreeMap<Publisher, Vec<NodeId>>,
     /// With its own.
     pub(super) answers: BTreeMap<NodeId, Answer<'a>>,
@@ -151,19 +156,22 @@ impl RollCall<'_> {
     /// Whether the server may go on.
     pub(super) fn check(&self) -> Result<(), Obstacle> {
         let cut_servers = &self.servers[&Publisher::Cuts];
-        let members = Vec::from_iter(BTreeSet::from_iter(self.own_logs().flat_map(|(_, servers)| servers).copied()));
+        let members = Vec::from_iter(self.set.iter().copied());
         require_none(members.iter().filter(|server| !self.answers.contains_key(server)))?;
         if let Some((&log, servers)) = self.own_logs().find(|&(&log, servers)| !self.has_two_sealed(log, servers)) {
             let seals = self.heard(servers).map(|(server, answer)| (server, self.seal(log, server, answer)));
             return Err(Obstacle::Loss(Loss::Unsealed(seals.collect())));
         }
-        if self.two_remember() {
+        if self.two_remember(&members) {
             return Ok(());
         }
         let holds_cuts = cut_servers.contains(&self.me);
         let asked = self.servers.iter().filter(|&(&log, _)| holds_cuts || log == Publisher::Cuts);
         let lacking = asked.filter(|&(&log, servers)| !self.has_two_sealed(log, servers));
         require_none(lacking.flat_map(|(&log, servers)| servers.iter().filter(move |&&it| !self.is_sealed(log, it))))?;
+        if !holds_cuts {
+            self.check_places(cut_servers)?;
+        }
         if let Some(loss) = self.find_loss(&members, cut_servers) {
             return Err(Obstacle::Loss(loss));
         }
@@ -175,6 +183,18 @@ impl RollCall<'_> {
             self.check_catalogs(cut_servers)?;
         }
         self.check_confirmed()
+    }
+
+    /// Its set may have gained or lost logs since its catalog. The cut log's hosts save that a move has begun before it can end, but only
+    /// their registry is sure to have its end.
+    fn check_places(&self, cut_servers: &[NodeId]) -> Result<(), Obstacle> {
+        let own = self.answers[&self.me].testimony;
+        let needed = |(_, it): (NodeId, &Answer)| match own.are_logs_moving || it.testimony.are_logs_moving {
+            true => it.holdings.catalog,
+            false => it.testimony.logs_moved_in,
+        };
+        let is_behind = self.heard(cut_servers).map(needed).any(|version| own.catalog < version);
+        if is_behind { Err(Obstacle::OldCatalogs([self.me].into())) } else { Ok(()) }
     }
 
     /// A server says where a log ends only once its catalog has that log, and no check comes after the roll call.
@@ -191,8 +211,9 @@ impl RollCall<'_> {
 
     /// Whether two processes of each of its logs have all that was ever promised from their seats, whatever their disks were at their
     /// starts. A process that has caught up does. So does the first after a move, as the handover leaves nothing to its seat.
-    fn two_remember(&self) -> bool {
-        self.own_logs().all(|(_, servers)| {
+    fn two_remember(&self, members: &[NodeId]) -> bool {
+        let without_logs = self.own_logs().next().is_none().then_some(members);
+        self.own_logs().map(|(_, servers)| servers.as_slice()).chain(without_logs).all(|servers| {
             let caught_up = Vec::from_iter(self.heard(servers).filter(|(_, it)| it.stage == Stage::CaughtUp));
             let [(_, mate)] = caught_up[..] else { return caught_up.len() > 1 };
             self.heard(servers).any(|(server, it)| match it.stage {
@@ -257,11 +278,12 @@ impl RollCall<'_> {
         lists.get(1).copied().filter(|hosts| !hosts.is_empty())
     }
 
-    /// Whether one of a log's servers has an entry that was committed, or may have it among its parked logs.
+    /// Whether a server has an entry that was committed, or one of the log's may have it among its parked logs. The catalog may not
+    /// know where the log has moved.
     fn is_held(&self, servers: &[NodeId], log: Publisher, named: EntryId) -> bool {
-        self.heard(servers).any(|(_, answer)| match answer.history.logs.get(&log) {
+        self.answers.iter().any(|(server, answer)| match answer.history.logs.get(&log) {
             Some(own) => own.end >= named && own.end.index >= named.index,
-            None => answer.holdings.has_parked_logs,
+            None => answer.holdings.has_parked_logs && servers.contains(server),
         })
     }
 
@@ -280,14 +302,14 @@ impl RollCall<'_> {
     /// The branch that the server is to begin once it may go on, for the logs of which another server is starting too.
     pub(super) fn branch(&self) -> Option<Branch> {
         let mut branch = Branch { starts: BTreeMap::new(), seats: BTreeMap::new(), is_taken: false };
-        for &log in self.answers[&self.me].history.logs.keys() {
-            let replicas = || self.answers.iter().filter(|(_, answer)| answer.history.logs.contains_key(&log));
+        for (&log, servers) in self.own_logs() {
+            let replicas = || self.heard(servers).filter(|(_, answer)| answer.history.logs.contains_key(&log));
             if replicas().count() == 3 && replicas().filter(|(_, answer)| answer.stage <= Stage::Starting).count() >= 2
             {
                 let ends = || replicas().map(|(_, answer)| answer.history.logs[&log]);
                 let (term, furthest) = ends().map(|it| it.term).max().zip(ends().map(|it| it.end).max())?;
                 branch.starts.insert(log, EntryId { term, index: furthest.index });
-                branch.seats.extend(replicas().map(|(&server, answer)| (server, answer.incarnation)));
+                branch.seats.extend(replicas().map(|(server, answer)| (server, answer.incarnation)));
             }
         }
         (!branch.starts.is_empty()).then_some(branch)
@@ -301,7 +323,8 @@ impl RollCall<'_> {
         let is_held = |log, named: EntryId| {
             // Its catalog is behind, and that log's servers check it.
             let is_unknown = cut_servers.contains(&self.me) && !self.servers.contains_key(&log);
-            is_unknown || self.is_held(servers_of(log), log, named)
+            let is_of_others = !cut_servers.contains(&self.me) && !servers_of(log).contains(&self.me);
+            is_unknown || is_of_others || self.is_held(servers_of(log), log, named)
         };
         // A server that has only heard of a branch may have it by now, but nothing that came after it.
         let is_lost = |branch: &&Branch| {
@@ -310,7 +333,7 @@ impl RollCall<'_> {
                 && logs.all(|(log, start, servers)| {
                     let ends_by_then =
                         |answer: &Answer| answer.history.logs.get(log).is_none_or(|it| it.end.index <= start.index);
-                    self.has_two_sealed(*log, servers) && self.heard(servers).all(|(_, answer)| ends_by_then(answer))
+                    self.has_two_sealed(*log, servers) && self.answers.values().all(ends_by_then)
                 })
         };
         let lost_branch = || {
@@ -421,8 +444,14 @@ mod tests {
                 unheard_hosts: &[],
             };
             let answers = [(old, answer(0, &none)), (witness, answer(1, &history))].into();
-            let roll_call =
-                RollCall { me: old, servers: &servers, answers, hosts: None, confirmed: &ConfirmedWrites::default() };
+            let roll_call = RollCall {
+                me: old,
+                set: BTreeSet::new(),
+                servers: &servers,
+                answers,
+                hosts: None,
+                confirmed: &ConfirmedWrites::default(),
+            };
             assert_eq!(roll_call.is_outdated(old), is_outdated);
         }
     }

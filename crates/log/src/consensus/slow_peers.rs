@@ -49,7 +49,7 @@ struct Peer {
 }
 
 impl SlowPeers {
-    pub(crate) fn new(me: NodeId, logs: impl Iterator<Item = Members>, slack: Duration) -> Self {
+    pub(crate) fn new(me: NodeId, mates: impl Iterator<Item = NodeId>, slack: Duration) -> Self {
         let peer = |id| {
             (
                 id,
@@ -61,7 +61,7 @@ impl SlowPeers {
                 },
             )
         };
-        let peers = logs.flat_map(|members| members.other_than(me)).map(peer).collect();
+        let peers = mates.map(peer).collect();
         let stall_timeout = StallTimeout::new(slack);
         SlowPeers { me, slack, peers, stall_timeout, could_lead: false, due: Instant::NEVER, suspects: Vec::new() }
     }

@@ -202,9 +202,21 @@ impl Replica {
     pub(crate) fn is_in_use(&self, catalog: &Catalog) -> bool {
         // A restore of the registry leaves the writes of a source that may be staged again. A leader's first entry is no write.
         let has_writes = self.head().position.0 > 0 || self.group.store().end().index > self.head().end.index + 1;
-        has_writes
-            || self.requests.declared.is_begun()
-            || !matches!(self.log, Publisher::Source(source) if catalog.is_only_staged(source))
+        let is_staged = matches!(self.log, Publisher::Source(source) if catalog.is_only_staged(source));
+        (has_writes || self.requests.declared.is_begun() || !is_staged) && !self.group.is_dormant()
+    }
+
+    /// Whether another thread may be working on its files.
+    pub(crate) fn has_jobs(&self) -> bool {
+        matches!(self.applier, ApplierSlot::OnThread(_) | ApplierSlot::Loading(..))
+            || self.is_housekeeping()
+            || self.group.needs_snapshot()
+    }
+
+    /// Answers the requests that it will never apply, as its log has gone to other servers.
+    pub(crate) fn give_up_requests(&mut self, io: &mut dyn Io) {
+        self.submit(io);
+        self.requests.applied(io, EntryId { term: u64::MAX, index: u64::MAX }, Reply::Unknown);
     }
 
     /// Whether it is replaying on another thread.

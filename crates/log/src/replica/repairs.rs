@@ -69,8 +69,9 @@ impl Replica {
 /// Has the cut log's replica, if it is the first of these, wait for the repairs of the others. So a subscriber that resumes just after a start gets
 /// its `410` at once, and not a stream that is about to end.
 pub(crate) fn await_repairs(replicas: &mut [Replica]) {
-    replicas[0].repairs.are_awaited =
-        replicas[0].log == Publisher::Cuts && replicas.iter().any(|it| it.repairs.are_pending());
+    if replicas.first().is_some_and(|first| first.log == Publisher::Cuts) {
+        replicas[0].repairs.are_awaited = replicas.iter().any(|it| it.repairs.are_pending());
+    }
 }
 
 /// Notes what the repair of a log changes, if version 0.6.0 has left it in disorder. Call it before its suspect checkpoints are removed.

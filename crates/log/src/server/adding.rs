@@ -18,9 +18,11 @@ pub(super) struct Adding {
 }
 
 impl LogServer {
-    pub(super) fn begin_adding(&mut self, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
+    pub(super) fn begin_adding(&mut self, io: &dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
         let opened = self.adding.take().map(|earlier| earlier.opened).unwrap_or_default();
-        let unopened = startup::logs_of(catalog, self.me)?.skip(self.replicas.len() + opened.len()).collect();
+        let mut unopened = VecDeque::from(startup::logs_of(&*io.disk(), catalog, self.me)?);
+        unopened
+            .retain(|&(log, _)| self.find(log).is_none() && opened.iter().all(|replica: &Replica| replica.log != log));
         self.adding = Some(Adding { catalog: catalog.clone(), opened, unopened });
         Ok(())
     }
@@ -39,7 +41,7 @@ impl LogServer {
         self.peers.hosts.iter_mut().for_each(|hosts| hosts.follow(&catalog));
         self.peers.summons.iter_mut().for_each(|summons| summons.follow(&catalog));
         if !opened.is_empty() {
-            self.replicas.extend(opened);
+            self.rearrange(|replicas| replicas.extend(opened));
             startup::save_source_names(&*io.disk(), &self.replicas)?;
             self.cut_dispatcher.restart(io);
             self.has_parked_logs = startup::has_parked_logs(&*io.disk(), &self.replicas)?;
@@ -48,7 +50,9 @@ impl LogServer {
             cutter.reconfigure(&catalog);
         }
         self.reporter.reconfigure(&catalog);
+        self.head_notifier.follow(&catalog.layout);
         self.catalog = catalog;
+        self.place_logs(io)?;
         self.name_leavers(false);
         self.probe_disk_for_drains();
         Ok(false)

@@ -39,7 +39,7 @@ impl LogServer {
     /// Gives the logs those messages of recovery whose senders' tenures have been [saved](crate::consensus::Peers::is_saved).
     pub(super) fn deliver_recovery_messages(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
         for ((peer, log, is_request), message) in std::mem::take(&mut self.recovery_messages) {
-            let replica = self.find(log).expect("a server keeps its logs");
+            let Some(replica) = self.find(log) else { continue };
             self.resting.wake(replica);
             let [one, other] = self.replicas[replica].group.members.other_than(self.me);
             let third = if one == peer { other } else { one };
@@ -103,8 +103,7 @@ impl LogServer {
 
     /// Tells the logs of the peers that no longer count, and then of those that have a new link.
     pub(super) fn follow_peers(&mut self, now: Instant) -> io::Result<()> {
-        let resumed = self.peers.take_resumed().unwrap_or(0);
-        self.replicas.iter_mut().take(resumed).for_each(|replica| replica.group.resume());
+        self.peers.take_resumed().into_iter().for_each(|coverage| self.resume(coverage));
         self.forget_moved_peers();
         for peer in self.peers.take_shut_out() {
             self.on_disconnect(peer);
@@ -200,6 +199,9 @@ impl LogServer {
         let is_whole = self.peers.has_caught_up() && !is_recovering && self.catalog.leaving.is_empty();
         for &index in ticking {
             let replica = &mut self.replicas[index];
+            if replica.group.is_dormant() {
+                continue;
+            }
             replica.compare_rows(io.now(), (self.me, is_whole), &mut self.peers, &mut self.outlet)?;
             if let outdated @ Some(_) = replica.outdated_epoch(self.cuts_before_11)?
                 && outdated > self.outdated_epoch

@@ -82,7 +82,7 @@ impl LogServer {
     /// Tells its [`Peers`](crate::consensus::Peers) how far its logs have come, and what it knows of the others.
     pub(super) fn take_stock(&mut self) -> io::Result<()> {
         self.replicas.iter_mut().try_for_each(Replica::look_ahead)?;
-        let cuts = self.replicas[0].last_cut();
+        let cuts = self.replicas.first().and_then(Replica::last_cut);
         let holdings = Holdings {
             cut: cuts.and_then(|it| {
                 Some(SeenCut { epoch: it.epoch?, time: it.time, cut: it.cut, branch: it.lineage.branch_at(it.cut) })
@@ -100,6 +100,8 @@ impl LogServer {
             heads,
             cut: self.cut_dispatcher.seen().map(|seen| seen.cut).unwrap_or_default().max(self.latest_cut.cut),
             catalog: self.catalog.version,
+            logs_moved_in: self.catalog.logs.changed_in,
+            are_logs_moving: self.catalog.logs.moving.is_some(),
             successions: self.successions.clone(),
         };
         let logs = self.replicas.iter().map(|replica| (replica.log, replica.group.log_end())).collect();
@@ -109,8 +111,11 @@ impl LogServer {
 
     /// Notes the confirmed writes that it has heard of, but for those of its own logs, which would go back with the notes.
     pub(super) fn note_writes(&mut self, io: &mut dyn Io, ticked: bool) {
-        let is_of_another_set =
-            |write: &ConfirmedWrite| self.replicas.binary_search_by_key(&write.log, |it| it.log).is_err();
+        let is_of_another_set = |write: &ConfirmedWrite| {
+            self.replicas
+                .binary_search_by_key(&write.log, |it| it.log)
+                .map_or(true, |at| self.replicas[at].group.is_dormant())
+        };
         let mut new = self.peers.confirmed.take_news();
         new.retain(is_of_another_set);
         let all = self.peers.confirmed.iter().map(|(_, write)| write).filter(|write| is_of_another_set(write));
@@ -177,7 +182,7 @@ fn describe(catalog: &Catalog, loss: &Loss) -> String {
         Loss::Moved { servers, server, host } => format!(
             "history has gone back: {} has moved to {host}, and {} are from before that. Nothing has been changed. Start the \
              hosts on their latest folders. If those are gone, {RECOVER}",
-            catalog.layout.node(*server).name,
+            catalog.layout.nodes.get(server).map_or("a log server", |node| &node.name),
             names(catalog, servers),
         ),
         Loss::Forked(one, other) => format!(
@@ -213,6 +218,6 @@ fn names<'a>(catalog: &Catalog, servers: impl IntoIterator<Item = &'a NodeId>) -
 }
 
 fn name(catalog: &Catalog, server: NodeId) -> String {
-    let node = catalog.layout.node(server);
-    format!("{} on {}", node.name, node.host)
+    let node = catalog.layout.nodes.get(&server);
+    node.map_or(format!("the log server with the id {}", server.0), |node| format!("{} on {}", node.name, node.host))
 }

@@ -20,6 +20,7 @@
 mod archive;
 mod archive_index;
 pub(crate) mod damaged;
+pub(crate) mod departures;
 mod durable_length;
 mod entries;
 mod note_files;

@@ -71,6 +71,16 @@ impl InputStream {
         deltas
     }
 
+    pub(super) fn follow_logs(
+        &mut self,
+        io: &mut dyn Io,
+        layout: &cutwater_topology::Layout,
+        me: cutwater_runtime::NodeId,
+    ) {
+        self.inlet.follow_logs(io, layout, me);
+        self.due = Instant::START;
+    }
+
     /// Keeps the subscriptions going.
     pub(super) fn poll(&mut self, io: &mut dyn Io) -> Instant {
         if self.due <= io.now() {

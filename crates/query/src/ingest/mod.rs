@@ -105,6 +105,13 @@ impl InputStreams {
         applied: Applied,
     ) -> Result<(), Fatal> {
         self.relays.reconfigure(&catalog);
+        // Its supervisor is about to stop a node that the catalog lacks.
+        if catalog.logs.moved != self.reader.catalog.logs.moved && catalog.layout.nodes.contains_key(&self.reader.me) {
+            self.views
+                .iter_mut()
+                .flat_map(ViewStream::streams)
+                .for_each(|it| it.follow_logs(io, &catalog.layout, self.reader.me));
+        }
         (self.reader.catalog, self.awaits_catalog) = (catalog, false);
         self.views.iter_mut().try_for_each(|view| view.look_ahead(io, &self.reader, applied.revisions))
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cutwater_protocol::{Cut, Epoch, Lineage, Marks, Tenants};
+use cutwater_protocol::{Cut, Epoch, Marks, Tenants};
 use cutwater_rows::{Changes, Tally};
 use cutwater_runtime::{Event, Instant, Io, Link};
 use cutwater_stream::{Arrival, Delta, Inlet, Payload};
@@ -25,6 +25,8 @@ pub(crate) struct PastViews {
     pub(crate) lacks: Marks,
     views: Vec<PastView>,
     has_failed: bool,
+    /// That of the catalog by which it has found the logs.
+    logs_changed_in: u64,
 }
 
 struct PastView {
@@ -65,7 +67,16 @@ impl InputStreams {
             Some(PastView { id, owner, inlet: inlet.taken_early(), rows: Tally::default() })
         };
         let views = views.into_iter().map(open).collect::<Option<_>>()?;
-        Some(PastViews { tenant: tenant.into(), epoch, cut, lacks: Marks::Of(lacks), views, has_failed: false })
+        let logs_changed_in = self.reader.catalog.logs.changed_in;
+        Some(PastViews {
+            logs_changed_in,
+            tenant: tenant.into(),
+            epoch,
+            cut,
+            lacks: Marks::Of(lacks),
+            views,
+            has_failed: false,
+        })
     }
 }
 
@@ -82,10 +93,16 @@ impl PastViews {
         }
     }
 
-    /// Takes in what has come. The lineage and the floor are the evaluator's.
-    pub(crate) fn poll(&mut self, io: &mut dyn Io, lineage: &Lineage, floor: Cut) -> Reading {
+    /// Takes in what has come. It goes by the lineage, the floor and the catalog of the evaluator's own `inputs`.
+    pub(crate) fn poll(&mut self, io: &mut dyn Io, inputs: &InputStreams) -> Reading {
+        let (lineage, floor, catalog) = (inputs.lineage(), inputs.floor(), &inputs.reader.catalog);
+        let have_logs_moved =
+            std::mem::replace(&mut self.logs_changed_in, catalog.logs.changed_in) != self.logs_changed_in;
         let mut deadline = Instant::NEVER;
         for view in self.views.iter_mut().filter(|view| view.inlet.released().is_none()) {
+            if have_logs_moved {
+                view.inlet.follow_logs(io, &catalog.layout, inputs.reader.me);
+            }
             deadline = deadline.min(view.poll(io, self.tenant.as_bytes()));
             self.has_failed |= marks_for(&self.tenant, view.inlet.marks().clone()).union(self.lacks.clone())
                 != self.lacks

@@ -244,7 +244,7 @@ impl Recomputations {
 impl Running {
     fn poll(&mut self, io: &mut dyn Io, inputs: &InputStreams, tenants: &mut Tenants) -> Instant {
         let next = match &mut self.stage {
-            Stage::Reading(views, queries) => match views.poll(io, inputs.lineage(), inputs.floor()) {
+            Stage::Reading(views, queries) => match views.poll(io, inputs) {
                 Reading::Pending(deadline) => return deadline,
                 Reading::Over(rows) => rows
                     .and_then(|rows| self.request.use_rows(io, inputs, tenants, queries, (views, rows)))

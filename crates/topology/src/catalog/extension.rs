@@ -7,12 +7,12 @@ use cutwater_runtime::NodeId;
 
 use super::RevisionId;
 use crate::{
-    Layout, Network, Node, NodeKind, PlacementError, Program, Publisher, Shard, SourceId, colocation,
+    Layout, Network, Node, NodeKind, PlacementError, Program, Publisher, Shard, colocation,
     placement::{EVALUATOR_WEIGHT, Placer, SERVER_WEIGHT},
 };
 
 impl Layout {
-    /// Adds the logs and programs of the `staged` network that it lacks. New nodes get the ids from `next_node` on.
+    /// Adds the programs of the `staged` network that it lacks. New nodes get the ids from `next_node` on.
     pub(super) fn extend(
         &mut self,
         present: &Network,
@@ -21,9 +21,6 @@ impl Layout {
         next_node: &mut usize,
         is_up: &dyn Fn(&str) -> bool,
     ) -> Result<(), PlacementError> {
-        for source in (0..staged.sources.len()).map(SourceId) {
-            self.add_log(Publisher::Source(source));
-        }
         let hosts = Vec::from_iter(self.hosts.iter().map(|member| member.host.clone()));
         let mut placer = Placer::new(&hosts);
         let index = |node: &Node| hosts.iter().position(|host| host.name == node.host).expect("a host of the cluster");
@@ -56,23 +53,6 @@ impl Layout {
             *next_node += 1;
         }
         Ok(())
-    }
-
-    /// Gives a log its replicas, unless it has them. The set with the built-in logs gets it only if there is no other.
-    pub(super) fn add_log(&mut self, log: Publisher) {
-        let sets = self.nodes.values().filter_map(|node| match &node.kind {
-            NodeKind::Log { logs } => Some(logs),
-            _ => None,
-        });
-        let set = sets.min_by_key(|&logs| (!logs.contains(&log), logs.contains(&Publisher::Cuts), logs.len()));
-        let Some(set) = set.filter(|logs| !logs.contains(&log)).cloned() else { return };
-        for node in self.nodes.values_mut() {
-            if let NodeKind::Log { logs } = &mut node.kind
-                && *logs == set
-            {
-                logs.push(log);
-            }
-        }
     }
 }
 

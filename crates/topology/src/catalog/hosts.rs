@@ -1,6 +1,6 @@
 //! The steps of a catalog that change its hosts, and what runs on them.
 //!
-//! The operator says only what is wanted: that a host joins or drains, or how many shards or gateways there are to be. The cut log's leader
+//! The operator says only what is wanted: that a host joins or drains, or how many shards, gateways or log servers there are to be. The cut log's leader
 //! then takes the other steps, each when it is safe.
 
 use std::{collections::BTreeSet, sync::Arc};
@@ -25,6 +25,8 @@ pub enum HostChange {
     Shards(u32),
     /// There are to be so many gateways.
     Gateways(u32),
+    /// There are to be so many log servers, with the logs spread over them.
+    LogServers(u32),
 }
 
 /// Why the hosts cannot be changed so.
@@ -45,6 +47,9 @@ pub enum HostError {
     /// Likewise.
     #[error("the number of gateways must be from 1 to {MAX_GATEWAYS}")]
     Gateways,
+    /// They do not make whole sets, or some would have no log. It holds the most that can be used.
+    #[error("the number of log servers must be a multiple of 3, and at most {0} for this network")]
+    LogServers(usize),
 }
 
 impl Catalog {
@@ -55,6 +60,9 @@ impl Catalog {
         match change {
             HostChange::Join(member) => {
                 layout.join(member)?;
+                if layout.hosts.len() > self.layout.hosts.len() {
+                    Arc::make_mut(&mut next.logs).gained_hosts += 1;
+                }
                 next.past.drained.remove(&member.host.name);
                 if !self.witnesses().any(|host| host == member.host.name) {
                     next.past.joining.insert(member.host.name.clone());
@@ -71,8 +79,11 @@ impl Catalog {
             HostChange::Shards(_) => return Err(HostError::Shards),
             &HostChange::Gateways(count @ 1..=MAX_GATEWAYS) => next.wanted_gateways = Some(count),
             HostChange::Gateways(_) => return Err(HostError::Gateways),
+            &HostChange::LogServers(count) => next.want_log_servers(count)?,
         }
-        Ok((next.layout != self.layout || next.wanted_gateways != self.wanted_gateways).then_some(next))
+        let is_same =
+            (&next.layout, &next.logs, next.wanted_gateways) == (&self.layout, &self.logs, self.wanted_gateways);
+        Ok((!is_same).then_some(next))
     }
 
     /// The hosts that a start of the cut log waits for: those that have run since they joined or retired, and are not drained.
@@ -238,10 +249,10 @@ impl Layout {
 
     /// The other replicas of a log server's logs that are in its zone, if the hosts are in enough zones for one each.
     pub fn replicas_in_zone_of(&self, server: NodeId) -> Vec<NodeId> {
-        let Node { kind: NodeKind::Log { logs }, zone: zone @ Some(_), .. } = self.node(server) else {
+        let Node { kind: NodeKind::Log { .. }, zone: zone @ Some(_), .. } = self.node(server) else {
             return Vec::new();
         };
-        let mut replicas = logs.first().map(|&log| self.copies(log)).unwrap_or_default();
+        let mut replicas = self.set_of(server);
         let has_enough_zones = BTreeSet::from_iter(self.hosts.iter().map(|it| &it.host.zone)).len() >= replicas.len();
         replicas.retain(|&other| has_enough_zones && other != server && self.node(other).zone == *zone);
         replicas

@@ -18,6 +18,7 @@ mod extension;
 mod fencing;
 mod gateways;
 mod hosts;
+mod logs;
 mod numbering;
 mod recovering;
 mod removals;
@@ -38,12 +39,13 @@ use self::numbering::{NextIds, SourceTable};
 pub use self::{
     fencing::CatalogStamp,
     hosts::{HostChange, HostError},
+    logs::{Arrival, LogMove, LogPlaces, LogSet, Place},
     removals::HasFacts,
     revocations::{Revocations, Revoked, TooManyRevocations},
 };
 use crate::{
     Cut, Declaration, Definition, Epoch, FORMAT, Incompatibility, Layout, Network, Node, NodeKind, PlacementError,
-    Program, ProgramId, QuotaTable, SourceId, packed,
+    Program, ProgramId, Publisher, QuotaTable, SourceId, packed,
 };
 
 /// How many revisions may wait for the floor. Each has its text in the catalog, and its replaced programs have processes.
@@ -82,6 +84,9 @@ pub struct Catalog<N = Arc<Network>> {
     /// The log servers that are about to move, from which the other replicas of their logs are to take over. At most one of a log.
     #[serde(default)]
     pub leaving: BTreeSet<NodeId>,
+    /// The sets of log servers that come and go, and the logs that move between them.
+    #[serde(default)]
+    pub logs: Arc<LogPlaces>,
     /// How many gateways the operator wants, if that was ever changed.
     #[serde(default)]
     pub wanted_gateways: Option<u32>,
@@ -279,6 +284,7 @@ impl Catalog {
             retention: None,
             layout,
             leaving,
+            logs: Arc::default(),
             revocations: Arc::default(),
             wanted_gateways: None,
             gateways_changed_in: 0,
@@ -456,6 +462,7 @@ impl Catalog {
         let (old, new) = (earlier.span(program), self.span(program));
         (old.until, old.is_staged) != (new.until, new.is_staged)
             || self.format != earlier.format
+            || self.logs.moved != earlier.logs.moved
             || self.layout.shards != earlier.layout.shards
             || earlier.layout.iter().any(has_moved)
             || self.layout.relays(copy) != earlier.layout.relays(copy)
@@ -504,7 +511,9 @@ impl Catalog {
         let mut next = self.next();
         let network = Arc::new(next.past.number(self.network(), network)?);
         let id = RevisionId(next.version);
-        Arc::make_mut(&mut next.layout).extend(self.network(), &network, id, &mut next.past.next.node, is_up)?;
+        let (layout, sets) = (Arc::make_mut(&mut next.layout), self.sets_for_sources());
+        (0..network.sources.len()).for_each(|id| layout.add_log(Publisher::Source(SourceId(id)), &sets));
+        layout.extend(self.network(), &network, id, &mut next.past.next.node, is_up)?;
         let revision = Revision { id, number: latest.number + 1, network, staged_at: Some(at), in_force_at: None };
         next.staged = Some(Staged { revision, options, checked_by: None, has_switched_writes: false });
         Ok(next)
@@ -631,6 +640,7 @@ impl<N> Catalog<N> {
             retention: self.retention,
             layout,
             leaving: self.leaving.clone(),
+            logs: self.logs.clone(),
             revocations: self.revocations.clone(),
             wanted_gateways: self.wanted_gateways,
             gateways_changed_in: self.gateways_changed_in,

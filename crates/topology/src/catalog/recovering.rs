@@ -49,6 +49,7 @@ impl Catalog {
             retention: _,
             layout: _,
             leaving: _,
+            logs: _,
             wanted_gateways: _,
             gateways_changed_in: _,
             is_unsaved: _,

@@ -16,7 +16,9 @@ impl Catalog {
     pub fn restore(&self, checked: &Network, mut layout: Layout, backup: u64, at: (Epoch, Cut)) -> Catalog {
         layout.renumber(checked, self.network());
         // A source that has been removed or put back keeps its log.
-        self.past.sources.ids().for_each(|source| layout.add_log(Publisher::Source(source)));
+        let sets = layout.log_sets();
+        let for_sources = &sets[usize::from(sets.len() > 1)..];
+        self.past.sources.ids().for_each(|source| layout.add_log(Publisher::Source(source), for_sources));
         let mut next = if self.staged.is_some() { self.discard(String::new()) } else { self.next() };
         let present = self.present();
         let in_force_at = present.in_force_at.or((present.id != RevisionId::FIRST).then_some(at));
@@ -40,6 +42,7 @@ impl Catalog {
         next.builds.clear();
         next.retention = None;
         next.wanted_gateways = None;
+        next.logs = Arc::default();
         let digest =
             Sha256::new_with_prefix(packed::digest(&present.network, &layout)).chain_update(backup.to_le_bytes());
         Catalog { cluster: digest.finalize().into(), layout: Arc::new(layout), ..next }

@@ -121,7 +121,7 @@ pub(super) async fn set_shards(
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// Change the number of gateways
+/// Change the number of gateways, or of log servers
 ///
 /// New ones go to the hosts and zones that have fewest. `/v1/gateways` lists those that there are.
 #[utoipa::path(
@@ -135,8 +135,12 @@ pub(super) async fn scale(
     expiry: Expiry,
     body: Body,
 ) -> Result<StatusCode, HttpError> {
-    let Scale { gateways } = read(&operator, &expiry, body).await?;
-    resize(&app, &operator, condition, HostChange::Gateways(gateways)).await?;
+    let change = match read(&operator, &expiry, body).await? {
+        Scale { gateways: Some(count), log_servers: None } => HostChange::Gateways(count),
+        Scale { gateways: None, log_servers: Some(count) } => HostChange::LogServers(count),
+        _ => return Err(Refusal::new(ErrorCode::BadBody, "give either `gateways` or `log_servers`").into()),
+    };
+    resize(&app, &operator, condition, change).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -287,7 +291,7 @@ fn refusal(error: HostError) -> Refusal {
     let code = match error {
         HostError::Unknown(_) => ErrorCode::UnknownHost,
         HostError::Taken(_) | HostError::Last(_) => ErrorCode::HostConflict,
-        HostError::Shards | HostError::Gateways => ErrorCode::BadBody,
+        HostError::Shards | HostError::Gateways | HostError::LogServers(_) => ErrorCode::BadBody,
     };
     Refusal::new(code, error.to_string())
 }

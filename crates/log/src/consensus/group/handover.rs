@@ -72,7 +72,7 @@ struct Round {
 impl Group {
     /// Names the other replica that is to move, if any. An earlier process may have taken over from it if it `was_marked_at_start`.
     pub(crate) fn set_leaver(&mut self, node: Option<NodeId>, was_marked_at_start: bool) {
-        let leaver = node.and_then(|node| self.members.id(node)).filter(|&id| id != self.raft.id);
+        let leaver = node.and_then(|node| self.members.id(node)).filter(|&id| id != self.raft.id && !self.is_dormant());
         if leaver != self.leaver() {
             self.handover = leaver.map(|leaver| Handover {
                 leaver,

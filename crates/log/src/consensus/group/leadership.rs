@@ -92,7 +92,11 @@ impl Group {
     /// Lets one [`TICK`](super::TICK) pass.
     pub(crate) fn tick(&mut self, conditions: Conditions, peers: &mut Peers) {
         let Conditions { is_electable, server_is_caught_up, disk_is_slow, disk_has_stalled } = conditions;
-        self.is_electable = is_electable && !self.is_recovering();
+        self.is_electable = is_electable && !self.is_recovering() && self.has_what_arrived() && !self.stands_still();
+        if self.is_dormant() {
+            return;
+        }
+        self.tell_of_seal(peers, true);
         self.early_pre_vote.iter_mut().for_each(|(_, age)| *age += 1);
         self.early_pre_vote.take_if(|(_, age)| *age > LEASE_TICKS);
         if self.is_recovering() {
@@ -174,7 +178,7 @@ impl Group {
         let ticks = 1 + if first { 0 } else { STAGGER_TICKS + self.slack_ticks };
         let soon = self.raft.election_timeout().max(self.raft.randomized_election_timeout() - ticks);
         self.raft.election_elapsed = self.raft.election_elapsed.max(soon);
-        if first && self.is_electable {
+        if first && self.is_electable && !self.stands_still() {
             self.step(self.local(MessageType::MsgHup));
         } else if let Some((request, _)) = self.early_pre_vote.take() {
             self.on_pre_vote(request);

@@ -30,6 +30,7 @@ mod leadership;
 mod sleep;
 mod snapshots;
 mod stopping;
+mod transit;
 
 use std::{cell::Cell, collections::VecDeque, io, sync::Arc, time::Duration};
 
@@ -44,10 +45,14 @@ use raft::{
     prelude::{Message, MessageType},
 };
 
-pub(crate) use self::sleep::SILENT_TICKS;
 use self::{
     handover::{Handover, Probe},
     sleep::Sleep,
+    transit::Transit,
+};
+pub(crate) use self::{
+    sleep::SILENT_TICKS,
+    transit::{Piece, Want, first_term},
 };
 use super::{
     Envelope, Members, PeerMessage, Peers,
@@ -99,6 +104,7 @@ pub(crate) struct Group {
     handover: Option<Handover>,
     probe: Probe,
     sleep: Sleep,
+    transit: Transit,
     ticks_kept_up: u32,
     ticks_resigning: u32,
     /// Whether its host is about to stop.
@@ -173,6 +179,7 @@ impl Group {
             handover: None,
             probe: Probe::Done,
             sleep: Sleep::Awake(0),
+            transit: Transit::default(),
             ticks_kept_up: 0,
             ticks_resigning: 0,
             is_stopping: false,
@@ -242,9 +249,9 @@ impl Group {
         is_present
     }
 
-    /// Whether [`Group::propose`] may be called: it leads, and is not handing over.
+    /// Whether [`Group::propose`] may be called: it leads, and is neither handing over nor sealing.
     pub(crate) fn takes_proposals(&self) -> bool {
-        self.leads().is_some() && self.raft.lead_transferee.is_none()
+        self.leads().is_some() && self.raft.lead_transferee.is_none() && !self.is_sealing()
     }
 
     /// Appends at least one entry, and returns the id of the first.
@@ -278,7 +285,8 @@ impl Group {
     /// There is a new link to a server, which may have restarted with any disk. This is guard 2 of
     /// [recovery](super::recovery).
     pub(crate) fn on_connect(&mut self, node: NodeId, peers: &mut Peers) -> io::Result<()> {
-        let Some(peer) = self.members.id(node) else { return Ok(()) };
+        let Some(peer) = self.members.id(node).filter(|_| !self.is_dormant()) else { return Ok(()) };
+        self.forget_seal_of(peer);
         self.raft.msgs.retain(|message| message.to != peer);
         self.held_messages.retain(|(_, message)| message.to != peer);
         self.early_pre_vote = None;
@@ -293,6 +301,7 @@ impl Group {
 
     /// Another process has a server's seat, so its answer is void, as after a move.
     pub(crate) fn on_shut_out(&mut self, node: NodeId) {
+        self.members.id(node).into_iter().for_each(|peer| self.forget_seal_of(peer));
         if let Some((recovery, peer)) = self.recovery.as_mut().zip(self.members.id(node)) {
             recovery.forget_answer(peer);
         }
@@ -316,7 +325,9 @@ impl Group {
         peers: &mut Peers,
     ) -> Result<(), Fatal> {
         let from = self.members.id(node).ok_or_else(|| Fatal::protocol("a Raft message from no member"))?;
-        if !matches!(message, PeerMessage::Raft(_)) {
+        if self.is_dormant() {
+            return Ok(());
+        } else if !matches!(message, PeerMessage::Raft(_)) {
             self.wake();
         }
         match message {
@@ -352,6 +363,7 @@ impl Group {
             }
             PeerMessage::Sleep(end) => self.on_sleep(from, end),
             PeerMessage::Wake => {}
+            PeerMessage::Sealed { term, end } => self.on_sealed(from, term, end),
             PeerMessage::KeepSnapshot { index } => self.keep_snapshot(index),
             PeerMessage::SnapshotChunk { index, chunk } => {
                 if let Some(transfer) = &mut self.transfer
@@ -375,6 +387,8 @@ impl Group {
         }
         if let Some(target) = self.recovery.as_ref().and_then(Recovery::target)
             && self.store().at(self.raft.raft_log.persisted) >= Some(target)
+            // A mate's disk may be lost from then on, and with it the only durable seal.
+            && (!self.stands_still() || self.writes.is_empty())
         {
             tracing::debug!("{:?}: recovered", self.log);
             self.recovery = None;
@@ -384,6 +398,10 @@ impl Group {
             }
         }
         let last_write = self.writes.back().map_or(wal.durable(), |&(lsn, _)| lsn);
+        self.tell_of_seal(peers, false);
+        if self.is_dormant() {
+            self.raft.msgs.clear();
+        }
         for message in std::mem::take(&mut self.raft.msgs) {
             use MessageType::{MsgAppendResponse, MsgRequestVote, MsgRequestVoteResponse};
             match message.msg_type {
@@ -414,7 +432,8 @@ impl Group {
     }
 
     fn receive(&mut self, io: &mut dyn Io, message: Message, peers: &mut Peers) -> Result<(), Fatal> {
-        if self.recovery.as_ref().is_some_and(|recovery| !recovery.admits(&message)) || self.ignores(&message) {
+        let is_barred = self.recovery.as_ref().is_some_and(|recovery| !recovery.admits(&message));
+        if is_barred || self.ignores(&message) || self.is_deaf_to(&message) {
             return Ok(());
         }
         self.note_sender(message.from);

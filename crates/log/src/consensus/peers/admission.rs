@@ -293,7 +293,7 @@ impl Peers {
     pub(super) fn standing(&self, peer: NodeId) -> Standing {
         let mut testimony = self.testimony.clone();
         let concerns = |servers: &Vec<NodeId>| self.peers[&peer].holds_cuts || servers.contains(&peer);
-        let is_wanted = |log: &Publisher| self.servers.get(log).is_some_and(concerns);
+        let is_wanted = |log: &Publisher| self.servers.get(log).is_some_and(concerns) || self.moving.contains(log);
         testimony.heads.retain(|log, _| is_wanted(log));
         Standing {
             identity: self.identity.clone(),

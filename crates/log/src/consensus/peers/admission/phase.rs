@@ -208,6 +208,7 @@ impl Peers {
         let answers = witnesses.map(|it| (it.link.peer, it.answer())).chain([(self.me, own)]).collect();
         RollCall {
             me: self.me,
+            set: self.mate_ids().chain([self.me]).collect(),
             servers: &self.servers,
             answers,
             hosts: self.hosts.as_ref(),

@@ -42,8 +42,8 @@ impl Peers {
         self.renew_note(io)
     }
 
-    /// How many of its logs need no recovery, once, if it has resumed.
-    pub(crate) fn take_resumed(&mut self) -> Option<usize> {
+    /// Which of its logs need no recovery, once, if it has resumed.
+    pub(crate) fn take_resumed(&mut self) -> Option<Coverage> {
         self.resumed_logs.take()
     }
 
@@ -83,7 +83,7 @@ impl Peers {
         let Some(&Note { coverage, tenure: after, voucher, .. }) = self.notepad.note() else { return Ok(()) };
         if let Some(Resumption { tenure, .. }) = self.resumption.take_if(|it| latest == Some(it.tenure)) {
             tracing::info!("goes on without one of its mates, as its folder has all that its last process had noted");
-            (self.hosts, self.resumed_logs) = (None, Some(coverage.logs));
+            (self.hosts, self.resumed_logs) = (None, Some(coverage));
             (self.coverage, self.voucher) = (coverage, Some(voucher));
             self.enter(Phase::CatchingUp(tenure));
             return Ok(());

@@ -1,0 +1,265 @@
+//! Brings the log servers to the number that the operator wants, and spreads the sources' logs over them by the bytes that they take.
+//!
+//! Logs move a few at a time, and only while all their servers, old and new, and those of the cut log are well and have saved the catalog.
+//! A move that is held up is concluded without them, as a log takes no write while it is sealed. So is one during which a server is to move.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use cutwater_protocol::{
+    Position,
+    report::{Report, Transit},
+};
+use cutwater_runtime::{Instant, NodeId};
+use cutwater_topology::{Arrival, Catalog, LogMove, LogSet, Placed, PlacementError, Publisher, SourceId};
+
+use super::{Plan, SERVER_COST};
+use crate::{health::Health, hosts::Hosts};
+
+/// One move has at most so many logs, and no more after the one that takes it to this size.
+const LOGS_PER_MOVE: usize = 32;
+const BYTES_PER_MOVE: u64 = 256 << 20;
+/// To copy may take so long, and a second more for each so many bytes.
+const COPY_TIME: Duration = Duration::from_secs(60);
+const COPY_BYTES_PER_SECOND: u64 = 128 << 10;
+/// Logs stay sealed for at most about this long.
+const SEALED_TIME: Duration = Duration::from_secs(4);
+/// The pause after a move that has failed. It doubles with each further one.
+const FIRST_PAUSE: Duration = Duration::from_secs(2);
+const LONGEST_PAUSE: Duration = Duration::from_secs(120);
+/// A rate is the mean of about this time.
+const RATE_TIME: Duration = Duration::from_secs(20);
+/// What a transaction weighs beyond its bytes, and what a log does by itself, in bytes a second.
+const TRANSACTION_BYTES: u64 = 256;
+const IDLE_RATE: f64 = 1000.0;
+
+pub(crate) struct LogMover {
+    loads: BTreeMap<SourceId, Load>,
+    /// The last version that has begun, sealed or concluded a move, and since when that has been known.
+    changed: (u64, Instant),
+    pause: Duration,
+}
+
+/// A source, as its leader has last reported it.
+struct Load {
+    at: Instant,
+    position: Position,
+    /// In bytes a second.
+    rate: f64,
+    stored_bytes: u64,
+}
+
+/// A log, for the choice of its set.
+#[derive(Clone, Copy)]
+struct Weighed {
+    source: SourceId,
+    set: LogSet,
+    weight: f64,
+    /// A log moves only once for the balance, so that loads which change cannot keep it from ending.
+    has_moved: bool,
+}
+
+impl LogMover {
+    pub(super) fn new() -> Self {
+        LogMover { loads: BTreeMap::new(), changed: (0, Instant::START), pause: Duration::ZERO }
+    }
+
+    pub(crate) fn on_report(&mut self, now: Instant, report: &Report) {
+        for (source, report) in &report.sources {
+            let (position, stored_bytes) = (report.position, report.stored_bytes);
+            let load = self.loads.entry(*source).or_insert(Load { at: now, position, rate: 0.0, stored_bytes });
+            let bytes = position.0.saturating_sub(load.position.0) * (report.transaction_bytes + TRANSACTION_BYTES);
+            let kept = (-(now - load.at).div_duration_f64(RATE_TIME)).exp();
+            let rate = load.rate * kept + bytes as f64 / RATE_TIME.as_secs_f64();
+            *load = Load { at: now, position: position.max(load.position), rate, stored_bytes };
+        }
+    }
+
+    /// The next step of the move that is under way, if one is due.
+    pub(super) fn advance(
+        &mut self,
+        now: Instant,
+        catalog: &Catalog,
+        hosts: &Hosts,
+        health: &Health,
+    ) -> Option<Catalog> {
+        if self.changed.0 != catalog.logs.changed_in {
+            self.changed = (catalog.logs.changed_in, now);
+        }
+        let (LogMove { generation, to, is_sealing }, layout) = (catalog.logs.moving.as_ref()?, &catalog.layout);
+        let report = |server| {
+            hosts.seen(now, layout, server)?;
+            health.fresh(now, server)?.report.moves.as_ref().filter(|it| it.generation == *generation)
+        };
+        let transit = |server, source| report(server)?.logs.get(&source).copied();
+        let mut servers = to.iter().flat_map(|(&source, set)| concerned(catalog, source, *set));
+        let waited = (now - self.changed.1).saturating_sub(2 * layout.slack);
+        if *is_sealing {
+            let arrival = |(&source, set): (&SourceId, &LogSet)| {
+                let sealed =
+                    |server| if let Transit::Sealed(end) = transit(server, source)? { Some(end) } else { None };
+                let end = layout.copies(Publisher::Source(source)).into_iter().find_map(sealed)?;
+                let has_copied = set.iter().all(|&server| transit(server, source) == Some(Transit::Copied(end)));
+                let nonces = set.map(|server| report(server).map_or(0, |it| it.nonce));
+                has_copied.then_some((source, Arrival { generation: *generation, index: end.index, nonces }))
+            };
+            let arrived = BTreeMap::from_iter(to.iter().filter_map(arrival));
+            return (arrived.len() == to.len() || waited >= SEALED_TIME).then(|| self.conclude(catalog, &arrived));
+        }
+        let bytes = to.keys().map(|source| self.stored_bytes(*source)).sum::<u64>();
+        if waited >= COPY_TIME + Duration::from_secs(bytes / COPY_BYTES_PER_SECOND)
+            || servers.clone().any(|server| hosts.seen(now, layout, server).is_none())
+        {
+            return Some(self.conclude(catalog, &BTreeMap::new()));
+        }
+        let are_near = to.iter().all(|(&source, set)| set.iter().all(|&it| transit(it, source) == Some(Transit::Near)));
+        (are_near && servers.all(|server| is_ready(now, catalog, hosts, server))).then(|| catalog.seal_logs())
+    }
+
+    pub(super) fn conclude(&mut self, catalog: &Catalog, arrived: &BTreeMap<SourceId, Arrival>) -> Catalog {
+        let stayed = catalog.logs.moving.as_ref().map_or(0, |moving| moving.to.len()) - arrived.len();
+        tracing::info!(moved = arrived.len(), stayed, "a move of logs ends");
+        self.pause = if stayed == 0 { Duration::ZERO } else { (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE) };
+        catalog.conclude_log_move(arrived)
+    }
+
+    fn stored_bytes(&self, source: SourceId) -> u64 {
+        self.loads.get(&source).map_or(0, |load| load.stored_bytes)
+    }
+
+    fn weigh(&self, catalog: &Catalog, asked_in: u64) -> Vec<Weighed> {
+        let weighed = |set: LogSet, &log: &Publisher| {
+            let Publisher::Source(source) = log else { return None };
+            let weight = IDLE_RATE + self.loads.get(&source).map_or(0.0, |load| load.rate);
+            let has_moved =
+                catalog.logs.place(log).and_then(|it| it.arrival).is_some_and(|it| it.generation > asked_in);
+            Some(Weighed { source, set, weight, has_moved })
+        };
+        let sets = catalog.layout.log_sets().into_iter();
+        sets.flat_map(|set| catalog.layout.logs_at(set[0]).iter().filter_map(move |log| weighed(set, log))).collect()
+    }
+}
+
+/// The servers that a log's move depends on.
+fn concerned(catalog: &Catalog, source: SourceId, to: LogSet) -> impl Iterator<Item = NodeId> + Clone {
+    [Publisher::Source(source), Publisher::Cuts].into_iter().flat_map(|log| catalog.layout.copies(log)).chain(to)
+}
+
+/// Whether a log server is well, and would know after a restart where the logs are.
+fn is_ready(now: Instant, catalog: &Catalog, hosts: &Hosts, server: NodeId) -> bool {
+    let seen = hosts.seen(now, &catalog.layout, server);
+    seen.is_some_and(|seen| seen.lag.is_some() && !seen.disk.is_hung && seen.catalog >= catalog.logs.changed_in)
+}
+
+/// Which logs go where, the heaviest first: all that are in none of the `sets`, and those that leave a set with much more than another.
+fn spread(mut logs: Vec<Weighed>, sets: &[LogSet]) -> Vec<(SourceId, LogSet)> {
+    let mut loads = BTreeMap::from_iter(sets.iter().map(|&set| (set, 0.0)));
+    logs.iter().for_each(|log| loads.get_mut(&log.set).into_iter().for_each(|load| *load += log.weight));
+    logs.sort_by(|a, b| sets.contains(&a.set).cmp(&sets.contains(&b.set)).then(b.weight.total_cmp(&a.weight)));
+    let mut moves = Vec::new();
+    for Weighed { source, set, weight, has_moved } in logs {
+        let (&lightest, &least) = loads.iter().min_by(|a, b| a.1.total_cmp(b.1)).expect("a set for sources");
+        let gains = |&own: &f64| !has_moved && own - least > weight + (weight / 2.0).max(own / 10.0);
+        if loads.get(&set).is_none_or(gains) {
+            loads.get_mut(&set).into_iter().for_each(|load| *load -= weight);
+            loads.insert(lightest, least + weight);
+            moves.push((source, lightest));
+        }
+    }
+    moves
+}
+
+impl Plan<'_> {
+    /// The next step towards what the operator has asked for, unless logs or servers are moving.
+    pub(super) fn scale_logs(&mut self, mover: &LogMover) -> Option<Result<Catalog, PlacementError>> {
+        let (now, catalog, hosts) = (self.now, self.catalog, self.hosts);
+        let asked_in = catalog.logs.asked_in.filter(|_| catalog.logs.moving.is_none() && catalog.leaving.is_empty())?;
+        let (sets, wanted) = (self.layout.log_sets(), catalog.wanted_log_sets());
+        if sets.len() < wanted {
+            return Some(catalog.add_log_sets(&self.place_log_sets(wanted - sets.len())?));
+        }
+        let is_ready = |server| is_ready(now, catalog, hosts, server);
+        let starting = Vec::from_iter(sets[..wanted].iter().copied().filter(|set| catalog.logs.starting.contains(set)));
+        if !starting.is_empty() {
+            return starting.as_flattened().iter().copied().all(is_ready).then(|| Ok(catalog.open_log_sets(&starting)));
+        }
+        let moves = spread(mover.weigh(catalog, asked_in), &catalog.sets_for_sources());
+        if moves.is_empty() {
+            let step = match &sets[wanted..] {
+                [] => catalog.finish_scaling_logs(),
+                surplus => catalog.drop_log_sets(surplus),
+            };
+            return sets[..wanted].as_flattened().iter().copied().all(is_ready).then_some(Ok(step));
+        }
+        let (mut to, mut bytes) = (BTreeMap::new(), 0);
+        for (source, set) in moves.into_iter().filter(|_| now - mover.changed.1 >= mover.pause) {
+            // Sets may share a disk, and a log needs about as much again in reserve.
+            let needed = catalog.network().limits.log_low_watermark + 2 * (bytes + mover.stored_bytes(source));
+            let fits = set.iter().all(|&server| self.disk_of(server).available >= Some(needed));
+            if fits
+                && to.len() < LOGS_PER_MOVE
+                && bytes < BYTES_PER_MOVE
+                && concerned(catalog, source, set).all(is_ready)
+            {
+                to.insert(source, set);
+                bytes += mover.stored_bytes(source);
+            }
+        }
+        (!to.is_empty()).then(|| Ok(catalog.begin_log_move(to)))
+    }
+
+    /// For each new set, the hosts of its servers. Those would rather be where there is no other log server.
+    fn place_log_sets(&mut self, count: usize) -> Option<Vec<[usize; 3]>> {
+        let (layout, mut sets) = (self.layout, Vec::new());
+        let hosts = layout.log_sets().into_iter().flatten().filter_map(|id| layout.host_index(&layout.node(id).host));
+        let mut used = Vec::from_iter(hosts);
+        // There are no more families than nodes.
+        for family in (layout.nodes.len()..).take(count) {
+            let mut set = [0; 3];
+            for copy in 0..set.len() {
+                let can_start = |host: usize| {
+                    let member = &layout.hosts[host];
+                    let name = &member.host.name;
+                    !(member.is_draining || self.catalog.is_joining(name) || self.hosts.takes_no_logs(name))
+                        && self.hosts.can_start_nodes(self.now, name)
+                };
+                let node = Placed { host: 0, cost: SERVER_COST, family: Some(family), copy, movable: false };
+                set[copy] = self.balancer.add(node, can_start, |host| can_start(host) && !used.contains(&host))?;
+                used.push(set[copy]);
+                // As for a server that moves, a host that is down for a while is no reason to share one.
+                let members = layout.hosts.iter().filter(|member| !member.is_draining).count();
+                if set[..copy].contains(&set[copy]) && members > copy {
+                    return None;
+                }
+            }
+            sets.push(set);
+        }
+        Some(sets)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn set(number: usize) -> LogSet {
+        [0, 1, 2].map(|replica| NodeId(3 * number + replica))
+    }
+
+    /// The loads of sets 1 to 3 after the moves, and how many there were, for logs of some weights in some sets.
+    fn spread_over_three(logs: &[(usize, f64)]) -> ([f64; 3], usize) {
+        let weighed = |(id, &(at, weight))| Weighed { source: SourceId(id), set: set(at), weight, has_moved: false };
+        let (logs, sets) = (Vec::from_iter(logs.iter().enumerate().map(weighed)), [1, 2, 3].map(set));
+        let moves = BTreeMap::from_iter(spread(logs.clone(), &sets));
+        let load =
+            |set| logs.iter().filter(|it| *moves.get(&it.source).unwrap_or(&it.set) == set).map(|it| it.weight).sum();
+        (sets.map(load), moves.len())
+    }
+
+    #[test]
+    fn logs_are_spread_by_their_weights_with_no_needless_move() {
+        assert_eq!(spread_over_three(&[(0, 1.0); 12]), ([4.0; 3], 12));
+        assert_eq!(spread_over_three(&[(1, 1.0); 12]), ([4.0; 3], 8));
+        assert_eq!(spread_over_three(&[(0, 1.0), (0, 1.0), (0, 8.0), (0, 2.0)]), ([8.0, 2.0, 2.0], 4));
+        assert_eq!(spread_over_three(&[(1, 1.0), (1, 1.1), (2, 0.9), (3, 1.0)]).1, 0);
+    }
+}
