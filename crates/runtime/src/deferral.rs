@@ -11,6 +11,7 @@
 //! If a first copy has stalled, all that depends on it waits, the host falls idle, and the standby goes on. It also goes
 //! on as soon as somebody reads it, and after `MAX_DEFERRAL` whatever the host does, though an evaluator at first on one core.
 //! The time for which it has waited for a busy input counts towards that, or the deferrals of a chain of standbys would add up.
+//! A storm that comes while it catches up with the last, as a restore does, has it rest again, for `SECOND_REST` in all.
 //! Only the time of its results changes, never the results.
 
 use std::{ops::Range, time::Duration};
@@ -23,6 +24,8 @@ const WINDOW: Range<Duration> = Duration::from_millis(100)..Duration::from_milli
 const IDLE_SHARE: u32 = 3;
 /// This long after a burst of large work began, none of it is deferred any more.
 const MAX_DEFERRAL: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(4);
+/// After that, it still yields for this long to claims that are new.
+const SECOND_REST: Duration = Duration::from_millis(1500);
 /// A standby that nobody reads waits this long for a busy one before it, which outlasts that one's deferral.
 pub const STANDBY_BUSY_GRACE: Duration = MAX_DEFERRAL.end.saturating_mul(2);
 /// So a standby on a healthy host may be this far behind its first copy.
@@ -64,6 +67,10 @@ struct Burst {
     idle_time: Duration,
     /// Whether the host was busy in the window before. At first, that is assumed.
     is_host_busy: bool,
+    /// Whether it has seen that no cores were claimed, so that any later claim is for other work.
+    has_seen_lull: bool,
+    /// For how long it has rested since the deadline, counting up to this time.
+    second_rest: (Duration, Instant),
 }
 
 impl Deferral {
@@ -99,10 +106,17 @@ impl Deferral {
         if !self.is_unread_standby {
             return None;
         }
+        let claimed_until = self.look_for_claims(io)?;
+        self.defer(io).map(|until| until.min(claimed_until))
+    }
+
+    /// If others have claimed the cores, when it next looks.
+    fn look_for_claims(&mut self, io: &mut dyn Io) -> Option<Instant> {
         let recent = self.seen_claims.filter(|&(checked, _)| io.now() < checked + CLAIM_CHECK);
         let (checked, are_claimed) =
             *self.seen_claims.insert(recent.unwrap_or_else(|| (io.now(), io.are_cores_claimed())));
-        are_claimed.then(|| self.defer(io))?.map(|until| until.min(checked + CLAIM_CHECK))
+        self.burst.iter_mut().for_each(|burst| burst.has_seen_lull |= !are_claimed);
+        are_claimed.then_some(checked + CLAIM_CHECK)
     }
 
     /// Starts some jobs at a low priority, whether it is such a standby or not.
@@ -119,10 +133,11 @@ impl Deferral {
         if !self.is_unread_standby {
             return None;
         }
-        let burst = self.burst.insert(ongoing.or_else(|| Burst::begin(io))?);
+        self.burst = Some(ongoing.or_else(|| Burst::begin(io))?);
+        let (claimed_until, burst) = (self.look_for_claims(io), self.burst.as_mut()?);
         burst.last_seen = now;
         if now >= burst.deadline {
-            return None;
+            return claimed_until.filter(|&until| burst.rests_again(io, until));
         }
         burst.observe_host(io)?.then_some(burst.window.end.min(burst.deadline))
     }
@@ -141,6 +156,17 @@ impl Deferral {
 }
 
 impl Burst {
+    /// Whether it may still rest for a claim until some time, which is then counted.
+    fn rests_again(&mut self, io: &mut dyn Io, until: Instant) -> bool {
+        let (rested, counted) = self.second_rest;
+        let rested = rested + (until - counted.max(io.now()).min(until));
+        let rests = self.has_seen_lull && rested <= SECOND_REST && self.observe_host(io) == Some(true);
+        if rests {
+            self.second_rest = (rested, until);
+        }
+        rests
+    }
+
     /// Begins the next window if that is due, and says whether the host was busy in the last.
     fn observe_host(&mut self, io: &mut dyn Io) -> Option<bool> {
         let now = io.now();
@@ -157,7 +183,8 @@ impl Burst {
     fn begin(io: &mut dyn Io) -> Option<Burst> {
         let (now, idle_time) = (io.now(), io.host_idle_time()?);
         let (deadline, window) = (after(io, MAX_DEFERRAL), now..after(io, WINDOW));
-        Some(Burst { deadline, last_seen: now, window, idle_time, is_host_busy: true })
+        let (has_seen_lull, second_rest) = (false, (Duration::ZERO, now));
+        Some(Burst { deadline, last_seen: now, window, idle_time, is_host_busy: true, has_seen_lull, second_rest })
     }
 }
 
@@ -229,6 +256,23 @@ mod tests {
         assert!((second..=second + CLAIM_CHECK).contains(&rests_for(true, second, true)));
         assert!(rests_for(false, second, false) <= WINDOW.end + step);
         assert!((MAX_DEFERRAL.start..=MAX_DEFERRAL.end).contains(&rests_for(true, Duration::MAX, false)));
+    }
+
+    #[test]
+    fn a_standby_that_catches_up_yields_to_later_storms_but_not_for_ever() {
+        let mut world = World::new(0);
+        let [first, standby] = ["first", "standby"].map(|name| world.add(name, |_| Ok(Deferral::default())));
+        world.set_host_busy(standby, true);
+        world.with(standby, |deferral: &mut Deferral, io| deferral.set_unread_standby(io, true));
+        let (step, mut rested) = (Duration::from_millis(10), Duration::ZERO);
+        while world.now() < MAX_STANDBY_LAG {
+            let (is_storm, is_late) = (world.now().as_secs().is_multiple_of(2), world.now() >= MAX_DEFERRAL.end);
+            world.with(first, |deferral: &mut Deferral, io| deferral.claim(io, is_storm));
+            let is_deferred = world.with(standby, |deferral: &mut Deferral, io| deferral.defer(io)).is_some();
+            rested += step * u32::from(is_late && is_deferred);
+            world.run_for(step);
+        }
+        assert!((SECOND_REST / 4..=SECOND_REST).contains(&rested), "{rested:?}");
     }
 
     #[test]
