@@ -61,6 +61,16 @@ impl Ids {
         list.few.pop().unwrap_or_else(|| list.bitmap.as_mut().expect("a free id").take_lowest())
     }
 
+    /// The same so many times.
+    pub fn take_many(&mut self, count: usize) -> Vec<u32> {
+        let mut ids = Vec::with_capacity(count);
+        ids.extend((0..count.min(self.free as usize)).map(|_| self.take()));
+        let bound = self.bound as usize + count - ids.len();
+        assert!(bound <= i32::MAX as usize, "fewer than 2^31 rows or symbols");
+        ids.extend(std::mem::replace(&mut self.bound, bound as u32)..self.bound);
+        ids
+    }
+
     #[inline]
     pub fn free(&mut self, id: u32) {
         if id + 1 == self.bound {

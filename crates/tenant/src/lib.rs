@@ -40,7 +40,10 @@ use std::{
 use cutwater_engine::{
     Patience,
     budget::{Budget, Meter, OverBudget, Size},
-    eval::join::Context,
+    eval::{
+        join::{Context, Threading},
+        store::TableId,
+    },
     views::PathId,
 };
 use cutwater_plan::QueryId;
@@ -192,6 +195,12 @@ impl Tenant {
         tenant
     }
 
+    /// The same tenant, which counts rows on one thread unless its host has idle cores.
+    pub fn on_idle_cores(mut self) -> Tenant {
+        self.context.threading = Threading::WhileCoresAreIdle;
+        self
+    }
+
     /// Holds it to another budget from the next commit on.
     pub fn set_budget(&mut self, budget: Budget) {
         (self.budget, self.highest) = (budget, self.highest.max(budget));
@@ -208,6 +217,7 @@ impl Tenant {
     /// what is staged here.
     pub fn copy_views(&self, views: impl IntoIterator<Item = usize>) -> Tenant {
         let mut copy = Tenant::with_parallelism(self.budget, self.parallelism);
+        copy.context.threading = self.context.threading;
         (copy.highest, copy.suspended, copy.blind) = (self.highest, self.suspended.clone(), self.blind.clone());
         for (view, table) in views.into_iter().filter_map(|view| Some((view, self.views.own_table(view)?))) {
             let mut rows = ChangesBuilder::default();
@@ -243,9 +253,25 @@ impl Tenant {
         });
         self.afford_indexes(view, table, lists);
         let (before, rows) = (self.context.symbols.bytes(), self.views.tables()[table as usize].present());
-        codec::load(&mut self.views.store.tables[table as usize], lists, &mut self.context.symbols, |_| {});
+        self.load(table, lists);
         self.view_symbol_bytes += self.context.symbols.bytes() - before;
         self.note_growth(view, self.views.tables()[table as usize].present() as i64 - rows as i64);
+    }
+
+    /// Counts changes in the table of a view, on threads if they are many.
+    fn load(&mut self, table: TableId, lists: &[Changes]) {
+        let (table, context) = (&mut self.views.store.tables[table as usize], &mut self.context);
+        // No row is smaller than a byte, and most lists are too small to be worth counting.
+        let is_large = lists.iter().map(Changes::size).sum::<usize>() >= context.large_rows()
+            && lists.iter().flat_map(Changes::chunks).map(|chunk| chunk.len()).sum::<usize>() >= context.large_rows();
+        match is_large.then(|| context.threads()).flatten() {
+            Some(threads) => codec::load_in_bulk(table, lists, &mut context.symbols, threads),
+            None => codec::load(table, lists, &mut context.symbols, |_| {}),
+        }
+        // Threads touch the rows in another order.
+        if is_large {
+            table.sort_touched();
+        }
     }
 
     /// Forgets the rows of a view that no query reads. Their symbols go with the next commit.

@@ -204,7 +204,7 @@ impl Tenant {
                 return Err(Limit::Bytes);
             }
             let left = meter.headroom;
-            let (changes, growth) = query.finish(*answer_room, &self.context.symbols, meter)?;
+            let (changes, growth) = query.finish(*answer_room, &self.context, meter)?;
             (*headroom, *answer_room) = (left, *answer_room - growth);
             Ok((changes, growth))
         });
@@ -226,7 +226,8 @@ impl Tenant {
         let reads = &AllReads { views: &self.views, reads: &self.reads };
         let reader = SharedReader { tables: self.views.tables(), hits: routes.to(*slot), reads };
         let shared = Some(&Shared { symbols: &self.context.symbols, reader });
-        let (context, scratch) = (&mut Context { parallelism, ..Context::default() }, &mut Scratch::default());
+        let context = &mut Context { parallelism, threading: self.context.threading, ..Context::default() };
+        let scratch = &mut Scratch::default();
         let before = meter.work;
         let result =
             meter.weighted(query.weight, |meter| task(query, Run { context, scratch, meter, reader: None, shared }));

@@ -8,6 +8,7 @@ use cutwater_engine::{
     budget::{BYTES_PER_WORK, Budget, Limit, MAX_ROW_BYTES, Meter, Metered, Size},
     eval::{
         Derived,
+        join::Context,
         store::{TableId, Uncounted},
     },
     planner::{self, InPlace, Inputs, rewrite::rewrite_within},
@@ -15,8 +16,9 @@ use cutwater_engine::{
 use cutwater_plan::{Plan, QueryId, RelationId};
 use cutwater_rows::{Changes, ChangesBuilder, WATCH_CHUNK_BYTES};
 use cutwater_store::{
+    parallel::parallel_map,
     symbols::Symbols,
-    table::{OLD, Table, codec},
+    table::{OLD, Table, codec, hash::RowId},
 };
 
 use crate::{
@@ -32,6 +34,9 @@ use crate::{
 const WORDS_PER_WORK: usize = 64;
 /// How many indexes a row enters for a unit of work. Planning can give a table hundreds.
 const INDEXES_PER_WORK: usize = 64;
+
+/// A large diff is encoded in so many sections at once, of a morsel each.
+const SECTIONS: usize = 16;
 
 /// The rules of a query.
 pub enum Rules {
@@ -229,7 +234,8 @@ impl Query {
     }
 
     /// Ends a run, unless the answer grows by more than `room` bytes. Returns its changes, and by how much it has grown.
-    pub fn finish(&mut self, room: i64, symbols: &Symbols, meter: &mut Meter) -> Metered<(Diffs, i64)> {
+    pub fn finish(&mut self, room: i64, context: &Context, meter: &mut Meter) -> Metered<(Diffs, i64)> {
+        let symbols = &context.symbols;
         meter.headroom.bytes = room;
         if self.gains_too_long_a_row(symbols) {
             return Err(Limit::Row);
@@ -238,7 +244,7 @@ impl Query {
             Some(_) if self.gains_more_text_than(room as usize, symbols) => return Err(Limit::Bytes),
             Some(group) => group.changes(self.answer_table(), symbols, meter)?,
             None => {
-                let (lists, growth) = self.changes(symbols, meter)?;
+                let (lists, growth) = self.changes(context, meter)?;
                 (Vec::from_iter((!lists.is_empty()).then_some((self.id, lists))), growth)
             }
         };
@@ -255,23 +261,31 @@ impl Query {
     }
 
     /// The changes of the answer in this step, and by how many bytes they grow it. That is charged to the meter.
-    fn changes(&self, symbols: &Symbols, meter: &mut Meter) -> Metered<(Vec<Changes>, i64)> {
+    fn changes(&self, context: &Context, meter: &mut Meter) -> Metered<(Vec<Changes>, i64)> {
+        let symbols = &context.symbols;
         let (table, mut lists, mut growth, mut uncharged_bytes) = (self.answer_table(), Vec::new(), 0, 0);
         for sign in [-1, 1] {
             if sign > 0 && self.gains_more_text_than(meter.headroom.bytes.max(0) as usize, symbols) {
                 return Err(Limit::Bytes);
             }
-            let mut rows = &table.changed(sign)[..];
-            while !rows.is_empty() {
-                let mut list = ChangesBuilder::default();
-                let encoded = codec::encode_rows(&mut list, (sign, WATCH_CHUNK_BYTES), table, rows, symbols);
-                rows = &rows[encoded..];
+            let mut charge = |(rows, list): (usize, Changes)| {
                 growth += sign * list.size() as i64;
                 uncharged_bytes += list.size();
-                meter.spend(encoded + uncharged_bytes / BYTES_PER_WORK)?;
+                meter.spend(rows + uncharged_bytes / BYTES_PER_WORK)?;
                 uncharged_bytes %= BYTES_PER_WORK;
                 meter.grow(Size { rows: 0, bytes: sign * list.size() as i64 })?;
-                lists.push(list.finish());
+                lists.push(list);
+                Ok(())
+            };
+            let (rows, morsel) = (table.changed(sign), context.parallelism.rows());
+            if rows.len() < context.large_rows() {
+                encoded(table, &rows, sign, symbols).try_for_each(&mut charge)?;
+                continue;
+            }
+            for batch in rows.chunks(SECTIONS * morsel) {
+                let encode = |rows| Vec::from_iter(encoded(table, rows, sign, symbols));
+                let sections = parallel_map(context.encoding_threads(), batch.chunks(morsel), encode);
+                sections.into_iter().flatten().try_for_each(&mut charge)?;
             }
         }
         Ok((lists, growth))
@@ -335,6 +349,16 @@ impl Query {
     pub fn answer_table(&self) -> &Table {
         &self.derived.store.tables[self.answer as usize]
     }
+}
+
+/// The lists of some rows of an answer, each with how many it has.
+fn encoded(table: &Table, mut rows: &[RowId], sign: i64, symbols: &Symbols) -> impl Iterator<Item = (usize, Changes)> {
+    std::iter::from_fn(move || {
+        let mut list = (!rows.is_empty()).then(ChangesBuilder::default)?;
+        let count = codec::encode_rows(&mut list, (sign, WATCH_CHUNK_BYTES), table, rows, symbols);
+        rows = &rows[count..];
+        Some((count, list.finish()))
+    })
 }
 
 /// What a step counts for, if it may make or look up a row of this table.

@@ -269,7 +269,7 @@ impl Tenant {
             let made = query.derived.store.tables.iter().map(|it| changed_text_bytes(it, 1, &self.context.symbols));
             self.views.doubt(made.sum());
         }
-        let (mut diffs, growth) = query.finish(room, &self.context.symbols, meter)?;
+        let (mut diffs, growth) = query.finish(room, &self.context, meter)?;
         self.answer_bytes += growth;
         if !rewinds {
             if !self.last_answers.is_empty() {

@@ -9,10 +9,13 @@
 //! - A row also counts all its derivations, as in Hu, Motik and Horrocks (2018), so rederivation needs no backward
 //!   join. Once overdeletion has ended, an overdeleted row whose count is positive is inserted again, with a new rank.
 
-use cutwater_store::table::{
-    FRONTIER, NEW, Record, Table,
-    hash::RowId,
-    words::{join_words, split_words},
+use cutwater_store::{
+    parallel::{Parallelism, parallel_map},
+    table::{
+        FRONTIER, NEW, Record, Table,
+        hash::RowId,
+        words::{join_words, split_words},
+    },
 };
 
 /// The payload of a row is one number: its rank, and in the low bits the count of its well-founded derivations.
@@ -55,32 +58,46 @@ pub(crate) fn count_input(row: &mut Record, change: i64) -> bool {
     row.flags() & NEW != 0 && join_words(row.payload()) & WELL_FOUNDED_MASK == 0
 }
 
-/// Begins a round that inserts these rows.
-pub(crate) fn begin_insertion(table: &mut Table, rows: &[RowId], round: i64) {
+/// Begins a round that inserts these rows, which are sorted.
+pub(crate) fn begin_insertion(table: &mut Table, rows: &[RowId], round: i64, threads: Option<Parallelism>) {
     assert!(round < i64::MAX >> WELL_FOUNDED_BITS, "ranks are used up");
+    threads.into_iter().for_each(|threads| table.index_in_bulk(threads));
     table.index_new_rows();
-    table.update_all(rows, |_, row| {
+    table.update_ascending(threads, rows, |row| {
         set_payload(row, round, row.count());
         row.set_present(true);
         row.toggle(FRONTIER);
+        false
     });
 }
 
 /// Begins a round that overdeletes these rows, which are sorted. Duplicates and absent rows are dropped from the list.
-pub(crate) fn begin_overdeletion(table: &mut Table, rows: &mut Vec<RowId>) {
-    let mut are_all_present = true;
+pub(crate) fn begin_overdeletion(table: &mut Table, rows: &mut Vec<RowId>, threads: Option<Parallelism>) {
     rows.dedup();
-    table
-        .update_all(rows, |_, row| if row.flags() & NEW == 0 { are_all_present = false } else { row.toggle(FRONTIER) });
-    if !are_all_present {
+    let absent = table.update_ascending(threads, rows, |row| {
+        let is_absent = row.flags() & NEW == 0;
+        row.toggle(if is_absent { 0 } else { FRONTIER });
+        is_absent
+    });
+    if !absent.is_empty() {
         rows.retain(|&id| table.flags(id) & FRONTIER != 0);
     }
 }
 
 /// Ends a round that inserted or overdeleted these rows.
-pub(crate) fn end_round(table: &mut Table, rows: &[RowId], present: bool) {
-    table.update_all(rows, |_, row| {
+pub(crate) fn end_round(table: &mut Table, rows: &[RowId], present: bool, threads: Option<Parallelism>) {
+    table.update_ascending(threads, rows, |row| {
         row.toggle(FRONTIER);
         row.set_present(present);
+        false
     });
+}
+
+/// Adds the touched rows that are absent and have a derivation to a list, in their order.
+pub(crate) fn list_derivable(table: &Table, list: &mut Vec<RowId>, threads: Option<Parallelism>) {
+    let Some(threads) = threads else { return list.extend(table.absent_but_counted(table.touched())) };
+    let parts = table.touched().chunks(threads.rows());
+    let found = parallel_map(threads, parts, |rows| Vec::from_iter(table.absent_but_counted(rows)));
+    list.reserve(found.iter().map(Vec::len).sum());
+    found.iter().for_each(|rows| list.extend_from_slice(rows));
 }

@@ -31,7 +31,7 @@ use cutwater_rows::ChangesBuilder;
 use cutwater_store::{
     image::{self, Image},
     symbols::Symbols,
-    table::{self, NEW, Table, codec, hash::RowId},
+    table::{self, Table, codec, hash::RowId},
 };
 
 use self::{
@@ -107,9 +107,9 @@ impl Derived {
                     // An adopted table has rows that are not touched.
                     let are_all_touched = uncounted == Uncounted::Changes || !join.scratch.is_adopted(source);
                     timed(join, Account::Table(table), |join| {
-                        match join.context.threading.filter(|_| are_all_touched) {
-                            Some(_) => join.store.refresh_own(summary, uncounted, join.context, join.meter),
-                            None => {
+                        match join.context.is_program && are_all_touched {
+                            true => join.store.refresh_own(summary, uncounted, join.context, join.meter),
+                            false => {
                                 join.store.refresh(summary, uncounted, join.context.symbols_or(join.shared), join.meter)
                             }
                         }
@@ -357,13 +357,11 @@ impl<'a> Rules<'_, 'a, '_> {
                 }
                 table::sort(rows, table.bound());
                 let before = size_of_table(table);
+                let threads = self.join.context.threads_for_pass(rows.len());
                 if inserting {
-                    if rows.len() >= self.join.context.parallelism.rows() {
-                        self.join.context.threads().into_iter().for_each(|threads| table.index_in_bulk(threads));
-                    }
-                    dred::begin_insertion(table, rows, *self.rounds)
+                    dred::begin_insertion(table, rows, *self.rounds, threads)
                 } else {
-                    dred::begin_overdeletion(table, rows)
+                    dred::begin_overdeletion(table, rows, threads)
                 }
                 self.join.meter.grow(size_of_table(table) - before)?;
                 self.join.context.stopwatch.lap(Account::Table(id as TableId), rows.len() as u64);
@@ -372,7 +370,12 @@ impl<'a> Rules<'_, 'a, '_> {
             for id in tables.clone().filter(|&id| !frontier[id].is_empty()) {
                 let table = &mut self.join.store.tables[id];
                 let before = size_of_table(table);
-                dred::end_round(table, &frontier[id], inserting);
+                dred::end_round(
+                    table,
+                    &frontier[id],
+                    inserting,
+                    self.join.context.threads_for_pass(frontier[id].len()),
+                );
                 self.join.meter.grow(size_of_table(table) - before)?;
             }
             if inserting {
@@ -409,8 +412,8 @@ impl<'a> Rules<'_, 'a, '_> {
     fn rederive_counted(&mut self) {
         for id in self.recursive_tables() {
             let table = &self.join.store.tables[id];
-            let derivable = table.touched().iter().filter(|&&row| table.flags(row) & NEW == 0 && table.count(row) > 0);
-            self.join.scratch.pending[id].extend(derivable);
+            let threads = self.join.context.threads_for_pass(table.touched().len());
+            dred::list_derivable(table, &mut self.join.scratch.pending[id], threads);
         }
     }
 }

@@ -26,7 +26,7 @@ use cutwater_plan::{
 };
 use cutwater_rows::{Changes, ChangesBuilder, Chunk};
 use cutwater_store::{
-    parallel::{BULK_MORSELS, Parallelism, parallel_map},
+    parallel::{Parallelism, parallel_map},
     symbols::{Symbols, collector::SymbolCollector},
     table::{
         self, Table, clusters,
@@ -56,8 +56,6 @@ use crate::{
 const RESERVED_SHARE: i64 = 64;
 /// A load lists every row as touched, for which it may exceed the memory by what its symbols leave of that, divided by this.
 const LOAD_SHARE: i64 = 4;
-/// Threads count no more chunks of an input at once.
-const BULK_CHUNKS: usize = 128;
 /// A large result is encoded in up to so many sections side by side.
 const SECTIONS: usize = 16;
 
@@ -139,7 +137,7 @@ impl DeltaRules {
     }
 
     fn with_symbols(plan: &Plan, tenants: &Preserved, parallelism: Parallelism, symbols: Symbols) -> DeltaRules {
-        let mut context = Context { symbols, parallelism, threading: Some(Threading::Always), ..Context::default() };
+        let mut context = Context { symbols, parallelism, is_program: true, ..Context::default() };
         let mut loaders = Vec::new();
         let plan = &rewrite(plan, None);
         let tenants = &if tenants.is_empty() {
@@ -220,9 +218,9 @@ impl DeltaRules {
         self
     }
 
-    /// The same evaluator, which counts rows on one thread unless a step is long and its host has idle cores.
+    /// The same evaluator, which counts rows on one thread unless its host has idle cores.
     pub fn on_idle_cores(mut self) -> DeltaRules {
-        self.context.threading = Some(Threading::WhileCoresAreIdle);
+        self.context.threading = Threading::WhileCoresAreIdle;
         self
     }
 
@@ -258,13 +256,8 @@ impl DeltaRules {
             lists.push(next);
         }
         let (mut chunks, morsel) = (lists.iter().flat_map(Changes::chunks).peekable(), self.context.parallelism.rows());
-        while let Some(sign) = chunks.peek().map(Chunk::sign) {
-            let (mut group, mut rows) = (Vec::new(), 0);
-            while let Some(chunk) =
-                chunks.next_if(|it| it.sign() == sign && group.len() < BULK_CHUNKS && rows < BULK_MORSELS * morsel)
-            {
-                rows += group.push_mut(chunk).len();
-            }
+        while let Some(group) = codec::take_bulk(&mut chunks, self.context.parallelism) {
+            let rows = group.iter().map(Chunk::len).sum::<usize>();
             let texts = group.iter().map(|it| it.size() + it.len() * it.width() * Symbols::bytes_of(0)).sum::<usize>();
             let fits = (texts + rows * self.loaders.row_bytes(input, &self.derived.store)) as i64 <= self.headroom();
             let is_large =

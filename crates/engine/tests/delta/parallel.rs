@@ -72,6 +72,42 @@ fn no_verdict_and_no_usage_depends_on_the_threads() {
 }
 
 #[test]
+fn one_querys_large_step_is_divided_and_comes_to_the_same() {
+    let rules = [
+        "answer(a, b) :- step(a, b).",
+        "answer(a, n) :- step(a, b), n = range(0, b % 4).",
+        "answer(a, c) :- step(a, b), step(b, c).",
+        "answer(a, b) :- step(a, b), !step(b, _).",
+        "answer(a, b) :- step(a, b), a < 9. answer(a, c) :- answer(a, b), step(b, c).",
+        "answer(a, n) :- step(a, _), n = count : { step(a, _) }.",
+    ];
+    let budgets =
+        [Budget::default(), Budget { rows: 900, ..Budget::default() }, Budget { work: 5_000, ..Budget::default() }];
+    for (rules, budget) in rules.into_iter().flat_map(|rules| budgets.map(|budget| (rules, budget))) {
+        let divided = |threads| Parallelism { work: 64, threads };
+        let mut tenants =
+            [Parallelism::default(), divided(1), divided(8)].map(|it| Tenant::with_parallelism(budget, it));
+        for tenant in &mut tenants {
+            add(tenant, 0, "a: number, b: number", rules);
+            commit(tenant);
+        }
+        let (random, mut rows) = (&mut fastrand::Rng::with_seed(1), BTreeSet::new());
+        for size in [300, 1, 700, 2, 1500, 1] {
+            let toggled = BTreeSet::from_iter((0..size).map(|_| (random.u8(..50), random.u8(..60))));
+            let change = |row: &(u8, u8)| format!("{}{},{}", if rows.contains(row) { '-' } else { '+' }, row.0, row.1);
+            let changes = Vec::from_iter(toggled.iter().map(change));
+            rows = &rows ^ &toggled;
+            let [whole, alone, together] =
+                tenants.each_mut().map(|it| (write(it, STEP, changes.iter().map(String::as_str)), it.usage()));
+            assert_eq!(alone, together, "{rules} within {budget:?}");
+            if budget.work == Budget::default().work {
+                assert_eq!((whole.0, whole.1.rows), (together.0, together.1.rows), "{rules} within {budget:?}");
+            }
+        }
+    }
+}
+
+#[test]
 fn a_query_may_outgrow_its_share_but_not_the_budget() {
     let budget = Budget { rows: 4_000, work: 1_000_000, ..Budget::default() };
     let mut tenant = Tenant::with_parallelism(budget, Parallelism { work: 8, threads: 4 });

@@ -159,7 +159,7 @@ impl ViewState {
 
 impl Tenant {
     pub(crate) fn new(id: TenantId, name: Arc<str>, quotas: Quotas, parallelism: Parallelism) -> Self {
-        let engine = Box::new(Engine::with_parallelism(budget(quotas), parallelism));
+        let engine = Box::new(Engine::with_parallelism(budget(quotas), parallelism).on_idle_cores());
         Tenant { ahead_bytes: parallelism.work, ..Tenant::with_engine(id, name, quotas, engine) }
     }
 

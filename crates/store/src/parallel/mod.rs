@@ -9,9 +9,9 @@ use std::{
     thread,
 };
 
-use rayon::{ThreadPool, prelude::*};
+use rayon::ThreadPool;
 
-pub use self::pool::has_idle_cores;
+pub use self::pool::{has_idle_cores, is_in_background};
 use crate::table::words::BATCH_ROWS;
 
 /// The most threads that a task can use.
@@ -92,17 +92,22 @@ impl Parallelism {
 }
 
 /// Does some tasks, at once if there are threads, and returns their results in order.
+///
+/// The calling thread begins at once, and each other takes a task only once it has woken. So on a busy host few tasks wait for a core.
 pub fn parallel_map<T: Send, R: Send>(
     parallelism: Parallelism,
     tasks: impl IntoIterator<Item = T>,
     work: impl Fn(T) -> R + Sync,
 ) -> Vec<R> {
     let tasks = Vec::from_iter(tasks);
-    let Some(pool) = parallelism.with_at_most(tasks.len()).pool() else {
-        return tasks.into_iter().map(work).collect();
-    };
-    let share = if parallelism.threads < pool::threads() { (tasks.len() / parallelism.threads).max(1) } else { 1 };
-    pool.install(|| tasks.into_par_iter().with_min_len(share).with_max_len(share).map(&work).collect())
+    let parallelism = parallelism.with_at_most(tasks.len());
+    let Some(pool) = parallelism.pool() else { return tasks.into_iter().map(work).collect() };
+    map_from_queue(tasks, work, |run| {
+        pool.in_place_scope(|scope| {
+            (1..parallelism.threads).for_each(|_| scope.spawn(|_| run()));
+            run();
+        })
+    })
 }
 
 /// The same for tasks that may take long, on the calling thread and others that end with the call.
@@ -112,16 +117,26 @@ pub fn map_on_new_threads<T: Send, R: Send>(
     work: impl Fn(T) -> R + Sync,
 ) -> Vec<R> {
     let tasks = Vec::from_iter(tasks);
-    let mut results = Vec::from_iter(tasks.iter().map(|_| None));
     let threads = parallelism.with_at_most(tasks.len()).threads;
+    map_from_queue(tasks, work, |run| {
+        thread::scope(|scope| {
+            // If the host refuses a thread, the others do its part.
+            (1..threads).for_each(|_| _ = thread::Builder::new().name("engine".into()).spawn_scoped(scope, run));
+            run();
+        })
+    })
+}
+
+/// `on_threads` is to call its argument on any number of threads. Each then takes tasks until none is left.
+fn map_from_queue<T: Send, R: Send>(
+    tasks: Vec<T>,
+    work: impl Fn(T) -> R + Sync,
+    on_threads: impl FnOnce(&(dyn Fn() + Sync)),
+) -> Vec<R> {
+    let mut results = Vec::from_iter(tasks.iter().map(|_| None));
     let queue = Mutex::new(tasks.into_iter().zip(&mut results));
     let next = || queue.lock().expect("no panic under the lock").next();
-    let run = || std::iter::from_fn(next).for_each(|(task, result)| *result = Some(work(task)));
-    thread::scope(|scope| {
-        // If the host refuses a thread, the others do its part.
-        (1..threads).for_each(|_| _ = thread::Builder::new().name("engine".into()).spawn_scoped(scope, run));
-        run();
-    });
+    on_threads(&|| std::iter::from_fn(next).for_each(|(task, result)| *result = Some(work(task))));
     drop(queue);
     results.into_iter().flatten().collect()
 }

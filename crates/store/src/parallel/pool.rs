@@ -14,7 +14,7 @@ use std::{
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::{
-    process::getpriority_process,
+    process::{getpid, getpriority_process},
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
 };
 
@@ -22,6 +22,8 @@ use crate::{parallel::MAX_THREADS, ulimit::ulimit};
 
 /// The pool ends when it has had no work for between once and twice this long.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(250);
+/// Each cut wakes hundreds of programs for a moment, even on a host that is half idle. So cores that were idle count as such for this long.
+const IDLE_MEMORY: Duration = Duration::from_millis(50);
 /// Under a `ulimit`, it has a thread for each so many bytes of that. Their stacks then take a sixteenth.
 const ULIMIT_PER_THREAD: u64 = 32 << 20;
 
@@ -39,10 +41,19 @@ pub(crate) fn threads() -> usize {
     CORES.0.min(MAX_THREADS).min(affordable)
 }
 
-/// Whether no more of the host's threads want to run just now than the process has cores. If that is unknown, it is assumed.
+/// Whether no more of the host's threads want to run than the process has cores, now or at a recent call. If that is unknown, it is assumed.
 pub fn has_idle_cores() -> bool {
+    static SEEN: Mutex<Option<Instant>> = Mutex::new(None);
     let runnable = || std::fs::read_to_string("/proc/loadavg").ok()?.split([' ', '/']).nth(3)?.parse::<u32>().ok();
-    runnable().zip(CORES.1).is_none_or(|(runnable, cores)| runnable <= cores.count())
+    let are_idle = runnable().zip(CORES.1).is_none_or(|(runnable, cores)| runnable <= cores.count());
+    let mut seen = SEEN.lock().expect("no panic under the lock");
+    *seen = are_idle.then(Instant::now).or(*seen);
+    seen.is_some_and(|seen| seen.elapsed() < IDLE_MEMORY)
+}
+
+/// Whether the calling thread has a lower priority than its process, as the jobs of a standby that nobody reads have.
+pub fn is_in_background() -> bool {
+    getpriority_process(None).ok() > getpriority_process(Some(getpid())).ok()
 }
 
 /// The caller's pool, which is started if need be. `None` if the host refuses the threads.

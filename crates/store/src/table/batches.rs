@@ -143,6 +143,13 @@ impl Table {
         }
     }
 
+    /// Those of some rows that are not [`NEW`], though their count is positive.
+    #[inline]
+    pub fn absent_but_counted(&self, ids: &[RowId]) -> impl Iterator<Item = RowId> {
+        let (rows, counts) = (self.records.rows(), &self.records.large_counts);
+        ids.iter().copied().filter(move |&id| rows.get(id, 0) & NEW == 0 && counts.of(id, rows.get(id, 0)) > 0)
+    }
+
     /// The word at an offset of each of some rows.
     #[inline]
     pub fn column(&self, ids: &[RowId], offset: u32) -> Buffer {

@@ -138,6 +138,37 @@ impl Table {
         Counted { marked, new, known }
     }
 
+    /// As [`Table::update_all`] for ids that ascend, with a range of the records for each thread. Returns the rows that were marked, in order.
+    #[inline(always)]
+    pub fn update_ascending(
+        &mut self,
+        threads: Option<Parallelism>,
+        ids: &[RowId],
+        update: impl Fn(&mut Record) -> bool + Sync,
+    ) -> Vec<RowId> {
+        let mut marked = Vec::new();
+        let Some(parallelism) = threads else {
+            self.update_all(ids, |_, row| marked.extend(update(row).then_some(row.id)));
+            return marked;
+        };
+        let (stride, payload) = (self.records.stride as usize, self.records.payload as usize);
+        let (mut words, mut end) = (&mut *self.records.words, 0);
+        let ranges = ids.chunks(ids.len().div_ceil(RANGES).max(1)).map(|ids| {
+            let start = std::mem::replace(&mut end, ids[ids.len() - 1] + 1);
+            let large_counts = self.records.large_counts.extract(|id| (start..end).contains(&id));
+            let words = words.split_off_mut(..(end - start) as usize * stride).expect("ids that ascend");
+            (ids, start, words, Effects { large_counts, ..Effects::default() })
+        });
+        let effects = parallel_map(parallelism.for_bulk(ids.len()), ranges, |(ids, start, words, mut effects)| {
+            for &id in ids {
+                effects.update(id, &mut words[(id - start) as usize * stride..][..=payload], &update);
+            }
+            effects
+        });
+        self.absorb(effects, &mut marked);
+        marked
+    }
+
     /// As [`Table::index_new_rows`], with the indexes side by side.
     pub fn index_in_bulk(&mut self, parallelism: Parallelism) {
         let bound = self.bound();
@@ -178,7 +209,7 @@ impl Table {
         update: &impl Update,
     ) -> (Vec<RowId>, Vec<Effects>) {
         let count = distinct.iter().map(|range| range.firsts.len()).sum();
-        let new = Vec::from_iter((0..count).map(|_| self.ids.take()));
+        let new = self.ids.take_many(count);
         let (stride, payload) = (self.records.stride as usize, self.records.payload as usize);
         self.records.words.grow(self.ids.bound() as usize * stride);
         let unindexed = (!self.indexes.is_empty()).then(|| &mut **self.unindexed.get_or_insert_default());

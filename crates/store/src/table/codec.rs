@@ -1,5 +1,7 @@
 //! Between encoded rows and the words of tables. Both are columnar, so a text is interned or copied once for each chunk.
 
+use std::iter::Peekable;
+
 use cutwater_rows::{Changes, ChangesBuilder, Chunk, STREAM_CHUNK_BYTES, Sign, Type, Value};
 use smallvec::SmallVec;
 
@@ -11,7 +13,7 @@ use super::{
 };
 use crate::{
     buffer::Buffer,
-    parallel::{Parallelism, parallel_map},
+    parallel::{BULK_MORSELS, Parallelism, parallel_map},
     symbols::{Symbols, prefetch_text},
 };
 
@@ -20,6 +22,9 @@ pub const PIECE_BYTES: usize = 24 << 10;
 
 /// Less is not worth counting beforehand, to make room for it.
 const RESERVED_BYTES: usize = 1 << 10;
+
+/// Threads count no more chunks at once.
+const BULK_CHUNKS: usize = 128;
 
 /// Fewer rows are encoded one by one, and would wait for each text in turn.
 const PLAIN_ROWS: usize = 32;
@@ -187,6 +192,34 @@ pub fn load(table: &mut Table, lists: &[Changes], symbols: &mut Symbols, mut cou
             counted(&table.add_all(&columns, rows, chunk.sign().count()));
         }
     }
+}
+
+/// The same on threads. Only the order of the touched rows differs.
+pub fn load_in_bulk(table: &mut Table, lists: &[Changes], symbols: &mut Symbols, parallelism: Parallelism) {
+    let growth = lists.iter().map(Changes::growth).sum::<i64>();
+    table.reserve(growth.max(0) as usize);
+    let (all, offsets) = (Vec::from_iter(0..table.kinds().len()), Vec::from_iter(0..table.width()));
+    let mut chunks = lists.iter().flat_map(Changes::chunks).peekable();
+    while let Some(group) = take_bulk(&mut chunks, parallelism) {
+        let (change, rows) = (group[0].sign().count(), group.iter().map(Chunk::len).sum());
+        let decoded = Gathered::decode_in_bulk(&group, &all, symbols, parallelism.for_bulk(rows));
+        table.count_in_bulk(parallelism, (&Vec::from_iter(&decoded), &offsets), |_, _, row| (row.add(change), false).1);
+        table.index_in_bulk(parallelism);
+    }
+}
+
+/// The next chunks of one sign, as many as threads count at once.
+pub fn take_bulk<'c>(
+    chunks: &mut Peekable<impl Iterator<Item = Chunk<'c>>>,
+    parallelism: Parallelism,
+) -> Option<Vec<Chunk<'c>>> {
+    let (sign, mut group, mut rows) = (chunks.peek()?.sign(), Vec::new(), 0);
+    while let Some(chunk) =
+        chunks.next_if(|it| it.sign() == sign && group.len() < BULK_CHUNKS && rows < BULK_MORSELS * parallelism.rows())
+    {
+        rows += group.push_mut(chunk).len();
+    }
+    Some(group)
 }
 
 /// Appends one row of a table, as an insertion (1) or a deletion (-1).

@@ -403,8 +403,21 @@ pub fn sort(rows: &mut Vec<RowId>, bound: RowId) {
         return;
     }
     let mut listed = vec![0u64; bound.div_ceil(u64::BITS) as usize];
-    rows.drain(..).for_each(|id| listed[(id / u64::BITS) as usize] |= 1 << (id % u64::BITS));
+    // Neighbours come together. Each would otherwise wait for the store of the one before.
+    let (mut word, mut bits) = (0, 0);
+    for id in rows.drain(..) {
+        if id / u64::BITS != word {
+            listed[word as usize] |= std::mem::take(&mut bits);
+            word = id / u64::BITS;
+        }
+        bits |= 1 << (id % u64::BITS);
+    }
+    listed[word as usize] |= bits;
     for (first, mut bits) in (0..).step_by(u64::BITS as usize).zip(listed) {
+        if bits == u64::MAX {
+            rows.extend(first..first + u64::BITS);
+            continue;
+        }
         while bits != 0 {
             rows.push(first + bits.trailing_zeros());
             bits &= bits - 1;

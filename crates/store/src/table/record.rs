@@ -143,7 +143,7 @@ impl LargeCounts {
     }
 
     #[inline(always)]
-    fn of(&self, id: RowId, state: u32) -> i64 {
+    pub fn of(&self, id: RowId, state: u32) -> i64 {
         if state & LARGE == 0 { (state as i32 >> FLAG_BITS).into() } else { self.get(id) }
     }
 

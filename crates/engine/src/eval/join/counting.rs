@@ -3,7 +3,7 @@
 use cutwater_rows::{Changes, ChangesBuilder};
 use cutwater_store::table::{codec::PIECE_BYTES, words::few};
 
-use super::{Borrowed, Join, Scratch};
+use super::{Join, Scratch};
 use crate::{
     budget::{COUNT_WORK, Metered, Size},
     eval::{
@@ -112,8 +112,8 @@ impl Join<'_, '_> {
     pub fn flush(&mut self) -> Metered {
         let (Scratch { derived, outputs, .. }, head) = (&mut *self.scratch, self.head as usize);
         while !derived.is_empty() && self.maintenance == Maintenance::Stateless {
-            let Borrowed { tables, symbols } =
-                self.borrowed.unwrap_or(Borrowed { tables: &self.store.tables, symbols: &self.context.symbols });
+            let (tables, symbols) =
+                self.borrowed.map_or((&self.store.tables[..], &self.context.symbols), |it| (it.tables, it.symbols));
             let (output, change) = (&mut outputs[head], self.pass.change);
             let before = output.last.size();
             let group = self.code.groups.get(head).copied().flatten();

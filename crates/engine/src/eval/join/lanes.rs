@@ -1,4 +1,4 @@
-//! Divides a program's long join among threads.
+//! Divides a long join among threads: a program's, or that of a query which runs alone and need record no read.
 //!
 //! A join can pause between two batches. All that is left of it is then its frame, its choice points and the changed rows that it has
 //! yet to start from: a *lane*. A lane is split where its search has branched first, as in OR-parallel Prolog (Ali and Karlsson, 1990),
@@ -49,10 +49,11 @@ pub(crate) struct Lane {
     seeds: Range<usize>,
 }
 
-/// What a lane on another thread reads of its program.
+/// What a lane on another thread reads of its program or query.
 #[derive(Clone, Copy)]
 pub(crate) struct Borrowed<'a> {
     pub tables: &'a [Table],
+    pub views: Option<&'a [Table]>,
     pub symbols: &'a Symbols,
 }
 
@@ -114,11 +115,17 @@ impl Join<'_, '_> {
         Ok(())
     }
 
-    /// Runs a query's join to its end, and a program's until it has proved large. Returns what is left of it.
+    /// Runs a join until it has proved large. A query's goes to its end, unless it has many seeds and can be divided. Returns what is left of it.
     #[inline]
     pub fn begin(&mut self, task: Task) -> Metered<Vec<Lane>> {
         let mut seeds = 0..task.seeds.map_or(0, |(_, rows)| rows.len());
-        let pause = self.context.threading.map_or(i64::MIN, |_| self.meter.work - self.context.large_work() as i64);
+        let pause = match self.context.is_program {
+            true => self.meter.work - self.context.large_work() as i64,
+            false if seeds.len() >= self.context.large_rows() && self.reader.is_some() && self.is_divisible(task) => {
+                i64::MAX
+            }
+            false => i64::MIN,
+        };
         self.proceed(task.seeds.is_none().then(|| task.ops.range().start), (task, &mut seeds), pause)?;
         if seeds.is_empty() && self.scratch.choice_points.is_empty() {
             return Ok(Vec::new());
@@ -144,7 +151,8 @@ impl Join<'_, '_> {
         // Threads charge memory only at the end of the turn. The limit of work grows with that, so it too is looked at only then.
         let most_rows = lanes.len() * (self.turn_work() / COUNT_WORK + self.batch_rows());
         let head = &self.store.tables[self.head as usize];
-        let fits = (most_rows * head.row_bytes()) as i64 <= self.meter.headroom.bytes;
+        let Size { rows, bytes } = self.meter.headroom;
+        let fits = (most_rows * head.row_bytes()) as i64 <= bytes && most_rows as i64 <= rows;
         let may_share = fits && lanes.len() > 1 && head.index_count() <= COUNTED_INDEXES;
         let checkpoint = self.meter.suspend_watchdog();
         self.context.turns += 1;
@@ -160,11 +168,13 @@ impl Join<'_, '_> {
         self.meter.resume_watchdog(checkpoint)
     }
 
-    /// It is not if it makes symbols, or if its work depends on the rows that it has derived so far.
+    /// It is not if it makes symbols or records reads, or if its work depends on the rows that it has derived so far.
     fn is_divisible(&self, task: Task) -> bool {
         let scans_head =
             |op: &Op| matches!(op, Op::Scan { index: None, search, .. } if search.source == Source::Own(self.head));
-        !self.code.ops[task.ops.range()].iter().any(|op| op.changes_context() || scans_head(op))
+        !self.code.ops[task.ops.range()]
+            .iter()
+            .any(|op| op.changes_context() || matches!(op, Op::Read { .. }) || scans_head(op))
     }
 
     fn turn_work(&self) -> usize {
@@ -180,7 +190,8 @@ impl Join<'_, '_> {
 
     fn run_on_threads(&mut self, task: Task, lanes: &mut [Lane], parallelism: Parallelism) -> Metered {
         let Join { code, pass, head, maintenance, .. } = *self;
-        let borrowed = Some(Borrowed { tables: &self.store.tables, symbols: &self.context.symbols });
+        let views = self.reader.as_ref().map(|reader| &reader.store.tables[..]);
+        let borrowed = Some(Borrowed { tables: &self.store.tables, views, symbols: &self.context.symbols });
         let headroom = Size { bytes: self.meter.headroom.bytes / LANES as i64, ..self.meter.headroom };
         let threads = parallelism.for_bulk(lanes.len() * self.turn_work() / COUNT_WORK);
         let mut harvests = parallel_map(threads, lanes, |lane| {

@@ -21,7 +21,7 @@ use std::{collections::BTreeSet, ops::Range};
 use cutwater_plan::value::{Patterns, Steps};
 use cutwater_store::{
     buffer::Buffer,
-    parallel::{Parallelism, has_idle_cores},
+    parallel::{Parallelism, has_idle_cores, is_in_background},
     symbols::Symbols,
     table::{Table, codec::Gathered, hash::RowId},
 };
@@ -49,7 +49,8 @@ pub(crate) use self::{
 
 /// Threads that count rows take up to three times the CPU of one, so fewer than this gain too little.
 const LEAST_THREADS: usize = 4;
-/// Beside other nodes they gain nothing in a step's first third of a second, which is about so many turns.
+/// Beside other nodes, a step has no more than this in its first third of a second, which is about so many turns.
+const SHORT_STEP_THREADS: usize = 8;
 const SHORT_TURNS: usize = 32;
 /// Those that only read and encode take little more CPU than one, and so are used on any host. A node has no more than this.
 const ENCODING_THREADS: usize = 8;
@@ -67,8 +68,10 @@ pub struct Context {
     pub undefined: u64,
     /// How large tasks are divided.
     pub parallelism: Parallelism,
-    /// When those of a program go to threads. A query's joins are not divided.
-    pub threading: Option<Threading>,
+    /// When they go to threads.
+    pub threading: Threading,
+    /// Whether it is a program's.
+    pub is_program: bool,
     /// How many turns the large joins of the present step have taken.
     pub turns: usize,
     /// Whether a program's first step is over.
@@ -81,10 +84,11 @@ pub struct Context {
     pub eager: BTreeSet<usize>,
 }
 
-/// When threads count a program's rows, which takes more CPU than one would. It changes nothing but the time.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// When threads count rows, which takes more CPU than one would. It changes nothing but the time.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub enum Threading {
+    #[default]
     Always,
     WhileCoresAreIdle,
 }
@@ -97,16 +101,33 @@ impl Context {
     }
 
     /// The threads for a large task that counts rows in a table, if it is to have several.
-    pub(crate) fn threads(&self) -> Option<Parallelism> {
-        let is_long = !self.has_loaded || self.turns > SHORT_TURNS;
-        let are_wanted = self.parallelism.threads >= LEAST_THREADS
-            && (self.threading? == Threading::Always || is_long && has_idle_cores());
-        are_wanted.then_some(self.parallelism)
+    pub fn threads(&self) -> Option<Parallelism> {
+        let is_long = self.is_program && (!self.has_loaded || self.turns > SHORT_TURNS);
+        match self.threading {
+            _ if self.parallelism.threads < LEAST_THREADS => None,
+            Threading::Always => Some(self.parallelism),
+            _ if !has_idle_cores() => None,
+            _ if is_long => Some(self.parallelism),
+            _ if is_in_background() => None,
+            _ => Some(self.parallelism.with_at_most(SHORT_STEP_THREADS)),
+        }
+    }
+
+    /// The same for one that only goes through so many rows.
+    #[inline]
+    pub(crate) fn threads_for_pass(&self, rows: usize) -> Option<Parallelism> {
+        if rows >= self.large_rows() { self.threads() } else { None }
+    }
+
+    /// From how many rows on it is worth waking threads to count them.
+    #[inline]
+    pub fn large_rows(&self) -> usize {
+        WAKING_MORSELS * self.parallelism.rows()
     }
 
     /// The threads for one that only reads tables, and encodes its rows.
-    pub(crate) fn encoding_threads(&self) -> Parallelism {
-        let most = if self.threading == Some(Threading::Always) { usize::MAX } else { ENCODING_THREADS };
+    pub fn encoding_threads(&self) -> Parallelism {
+        let most = if self.threading == Threading::Always { usize::MAX } else { ENCODING_THREADS };
         self.parallelism.with_at_most(most)
     }
 
@@ -377,6 +398,9 @@ impl<'a> Join<'a, '_> {
         let table = match (source, &self.reader, self.shared) {
             (Source::View(table), Some(reader), _) => &reader.store.tables[table as usize],
             (Source::View(table), _, Some(shared)) => &shared.reader.tables[table as usize],
+            (Source::View(table), ..) if let Some(views) = self.borrowed.and_then(|it| it.views) => {
+                &views[table as usize]
+            }
             (Source::Own(table) | Source::View(table), ..) => {
                 &self.borrowed.map_or(&self.store.tables[..], |it| it.tables)[table as usize]
             }

@@ -130,7 +130,7 @@ impl Join<'_, '_> {
     /// Finds the derivations that some rows gain or lose through one atom.
     pub fn seed(&mut self, trigger: &Trigger, rows: &[RowId]) -> Metered {
         let task = |rows| Task { ops: trigger.ops, seeds: Some((trigger, rows)) };
-        if rows.len() < SAMPLE_SHARE * self.batch_rows() || self.pass.change < 0 || self.context.threading.is_some() {
+        if rows.len() < SAMPLE_SHARE * self.batch_rows() || self.pass.change < 0 || self.context.is_program {
             return self.finish(task(rows));
         }
         // XXs one to the head, the others are taken to do so too.
