@@ -237,9 +237,9 @@ impl Meter {
         Ok(())
     }
 
-    /// Leaves the watchdog unasked, until it is resumed with what this returns.
+    /// Leaves the watchdog unasked and the work unlimited, until it is resumed with what this returns.
     pub(crate) fn suspend_watchdog(&mut self) -> i64 {
-        std::mem::take(&mut self.checkpoint)
+        std::mem::replace(&mut self.checkpoint, i64::MIN)
     }
 
     pub(crate) fn resume_watchdog(&mut self, checkpoint: i64) -> Metered {

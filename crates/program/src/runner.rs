@@ -128,11 +128,18 @@ impl Runner {
 
     /// The rows of a cut that is still coming wait until there are enough to share among threads.
     fn has_work(&self) -> bool {
-        self.unfinished + self.queued > 0 || 2 * self.input_bytes >= WORKER_STEPS * self.steps.bytes
+        self.unfinished + self.queued > 0
+            || 2 * self.input_bytes >= WORKER_STEPS * self.steps.bytes
+            || self.has_large_commit()
+    }
+
+    /// That would hold up the node's thread while it serves the result.
+    fn has_large_commit(&self) -> bool {
+        self.evaluator.as_ref().is_some_and(|evaluator| evaluator.has_large_commit())
     }
 
     fn is_large(&self) -> bool {
-        self.unfinished > 0 || self.input_bytes >= self.steps.bytes || self.is_loading
+        self.unfinished > 0 || self.input_bytes >= self.steps.bytes || self.is_loading || self.has_large_commit()
     }
 
     /// Takes the evaluator back, with what it has made.
@@ -288,6 +295,7 @@ impl Runner {
     /// Does what no reader waits for, such as freeing the rows that the last cut deleted.
     pub(crate) fn tidy(&mut self) {
         if self.cuts.is_empty()
+            && !self.has_large_commit()
             && let Some(evaluator) = &mut self.evaluator
         {
             pull(evaluator, 0, 0);
@@ -322,7 +330,7 @@ fn push_input(input: Vec<Arrival>, evaluator: &mut dyn Evaluator) {
     }
 }
 
-/// Pulls until `unfinished` results are complete, or reach this size, or have taken a step's work.
+/// Pulls until `unfinished` results are complete, or reach this size, or have taken a step's work, or a large commit is next.
 /// With none unfinished, runs the deferred cleanup.
 fn pull(evaluator: &mut DeltaRules, mut unfinished: usize, limit: usize) -> Vec<Output<Changes>> {
     let (mut parts, mut bytes, enough) = (Vec::new(), 0, evaluator.work() + STEP_WORK);
@@ -336,7 +344,7 @@ fn pull(evaluator: &mut DeltaRules, mut unfinished: usize, limit: usize) -> Vec<
         };
         match &part {
             Part::Rows(_, changes) => bytes += changes.size(),
-            Part::End if evaluator.work() >= enough => unfinished = 0,
+            Part::End if evaluator.work() >= enough || evaluator.has_large_commit() => unfinished = 0,
             Part::End => unfinished -= 1,
         }
         parts.push(match part {

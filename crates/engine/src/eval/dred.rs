@@ -61,8 +61,6 @@ pub(crate) fn count_input(row: &mut Record, change: i64) -> bool {
 /// Begins a round that inserts these rows, which are sorted.
 pub(crate) fn begin_insertion(table: &mut Table, rows: &[RowId], round: i64, threads: Option<Parallelism>) {
     assert!(round < i64::MAX >> WELL_FOUNDED_BITS, "ranks are used up");
-    threads.into_iter().for_each(|threads| table.index_in_bulk(threads));
-    table.index_new_rows();
     table.update_ascending(threads, rows, |row| {
         set_payload(row, round, row.count());
         row.set_present(true);

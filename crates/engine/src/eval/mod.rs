@@ -8,6 +8,7 @@
 //! - `code` is the bytecode, and `join` interprets it.
 //! - `store` holds the tables with their projections and aggregates (`aggregate`, `heaps`).
 //! - `dred` deletes in recursive strata, and `pruning` keeps subsumed rows out of them.
+//! - `late_indexes` takes the indexing of a large step's rows off the way to its result.
 //! - `dry_run` finds beforehand what a query needs of public views.
 //! - `from_filters` is a second way to evaluate a query from scratch.
 //! - `stopwatch` notes where a program's time goes, and `sampler` whose it is.
@@ -19,6 +20,7 @@ mod dry_run;
 mod from_filters;
 mod heaps;
 pub mod join;
+pub mod late_indexes;
 pub(crate) mod pruning;
 pub(crate) mod sampler;
 pub(crate) mod stopwatch;
@@ -346,7 +348,7 @@ impl<'a> Rules<'_, 'a, '_> {
             let Join { context, scratch, .. } = &*self.join;
             let is_eager = tables.clone().any(|id| context.eager.contains(&id) && !scratch.pending[id].is_empty());
             for id in tables.clone() {
-                let (table, rows) = (&mut self.join.store.tables[id], &mut frontier[id]);
+                let rows = &mut frontier[id];
                 rows.clear();
                 if !is_eager || self.join.context.eager.contains(&id) {
                     std::mem::swap(rows, &mut self.join.scratch.pending[id]);
@@ -355,9 +357,17 @@ impl<'a> Rules<'_, 'a, '_> {
                 if rows.is_empty() {
                     continue;
                 }
+                let (context, store) = (&mut *self.join.context, &mut *self.join.store);
+                let are_many = inserting && rows.len() >= context.large_rows();
+                let is_late = context.late_indexes.defers(store, id as TableId, are_many);
+                let table = &mut store.tables[id];
                 table::sort(rows, table.bound());
                 let before = size_of_table(table);
-                let threads = self.join.context.threads_for_pass(rows.len());
+                let threads = context.threads_for_pass(rows.len());
+                if inserting && !is_late {
+                    threads.into_iter().for_each(|threads| table.index_in_bulk(threads));
+                    table.index_new_rows();
+                }
                 if inserting {
                     dred::begin_insertion(table, rows, *self.rounds, threads)
                 } else {
@@ -458,6 +468,7 @@ fn in_order(join: &mut Join, rule: &Rule) -> Metered {
 
 /// Joins from the changes of views and lower strata.
 fn from_below(join: &mut Join, rule: &Rule) -> Metered {
+    join.pass.first = join.context.late_indexes.largest(join.store);
     for number in rule.triggers.range() {
         let trigger = &join.code.triggers[number];
         let change = match trigger.seed {
@@ -469,6 +480,7 @@ fn from_below(join: &mut Join, rule: &Rule) -> Metered {
         if trigger.recursive || hits.is_some_and(|hits| !hits.has(number)) {
             continue;
         }
+        join.pass.is_from_first = join.pass.first == Some(trigger.source);
         let (table, _) = join.table(trigger.source);
         match hits {
             _ if table.touched().is_empty() || change.is_some_and(|change| !table.may_have_change(change)) => {}

@@ -148,7 +148,11 @@ impl Join<'_, '_> {
     /// Before the step at this place is executed.
     #[inline(always)]
     pub(super) fn sample_if_due(&mut self, at: usize) -> Metered {
-        if self.meter.work < self.context.sampler.due { self.sample(at) } else { Ok(()) }
+        if self.meter.work < self.context.sampler.due && self.context.sampler.due > 0 {
+            self.sample(at)
+        } else {
+            Ok(())
+        }
     }
 
     #[cold]

@@ -75,6 +75,14 @@ impl Loaders {
         self.all.iter().filter(|it| it.input == input && it.is_whole && !it.is_recounting).map(reserve).sum()
     }
 
+    /// Many rows of an input are coming, and may enter the indexes late.
+    pub fn defer_indexes(&self, input: RelationId, store: &Store, context: &mut Context) {
+        self.all
+            .iter()
+            .filter(|it| it.input == input)
+            .for_each(|it| _ = context.late_indexes.defers(store, it.table, true));
+    }
+
     /// Counts a chunk of an input, and logs it unless it `is_final`. `pending` has, by table, the recursive rows to overdelete.
     /// Returns by how many bytes the tables and the symbols have grown.
     pub fn count(
@@ -89,10 +97,12 @@ impl Loaders {
         let decoded = Gathered::decode(chunk, &self.decoded[input.0], &mut context.symbols);
         let mut growth = (context.symbols.bytes() - before) as i64;
         for loader in self.all.iter_mut().filter(|loader| loader.input == input) {
+            let is_late = context.late_indexes.defers(store, loader.table, false);
             let (table, pending) = (&mut store.tables[loader.table as usize], &mut pending[loader.table as usize]);
             growth -= table.bytes() as i64;
             for (columns, rows) in decoded.batches(loader.offsets.iter().copied()) {
-                let ids = table.insert_all(&columns, rows);
+                let ids =
+                    if is_late { table.insert_unindexed(&columns, rows) } else { table.insert_all(&columns, rows) };
                 count_all(table, &ids, (change, loader.ranked), pending);
                 if !is_final {
                     loader.counted[usize::from(change > 0)].extend_from_slice(&ids);
@@ -118,11 +128,14 @@ impl Loaders {
         let decoded = Gathered::decode_in_bulk(chunks, wanted, &mut context.symbols, parallelism.for_bulk(rows));
         let (lists, mut growth) = (Vec::from_iter(&decoded), (context.symbols.bytes() - before) as i64);
         for loader in self.all.iter_mut().filter(|loader| loader.input == input) {
+            let is_late = context.late_indexes.defers(store, loader.table, false);
             let (table, ranked) = (&mut store.tables[loader.table as usize], loader.ranked);
             growth -= table.bytes() as i64;
             let counted =
                 table.count_in_bulk(parallelism, (&lists, &loader.offsets), |_, _, row| count(row, change, ranked));
-            table.index_in_bulk(parallelism);
+            if !is_late {
+                table.index_in_bulk(parallelism);
+            }
             if !is_final {
                 counted.ids().for_each(|id| loader.counted[usize::from(change > 0)].push(id));
             }

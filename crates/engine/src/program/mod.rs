@@ -77,6 +77,8 @@ pub struct DeltaRules {
     reserved: Option<RelationId>,
     /// How many rows of input this step has had.
     counted: usize,
+    /// Whether those of the last step that has run were many.
+    has_large_input: bool,
     phase: Phase,
     /// Whether the rules have run since rows were last counted. Most cuts bring none, and then touch no table.
     is_up_to_date: bool,
@@ -171,6 +173,7 @@ impl DeltaRules {
             ends: 0,
             reserved: None,
             counted: 0,
+            has_large_input: false,
             phase: Phase::Counting,
             is_up_to_date: false,
             work: 0,
@@ -235,6 +238,16 @@ impl DeltaRules {
         self.work
     }
 
+    /// The part of that which it would not have waited for, with a core for each lane of its joins.
+    pub fn overlapped_work(&self) -> u64 {
+        self.context.overlapped_work
+    }
+
+    /// Whether it has given the result of a large step, and has yet to commit that. The next pull then takes long.
+    pub fn has_large_commit(&self) -> bool {
+        matches!(self.phase, Phase::Committing) && (self.has_large_input || self.context.turns > 0)
+    }
+
     /// What the latest transaction has taken, whether it has been finished or not.
     pub fn step_cost(&self) -> StepCost {
         StepCost { longest_turn: self.context.sampler.longest_turn(), growth: self.peak_growth as u64 }
@@ -249,6 +262,7 @@ impl DeltaRules {
         if changes.size() < self.context.parallelism.rows() {
             return self.count_chunks(input, changes.chunks());
         }
+        self.loaders.defer_indexes(input, &self.derived.store, &mut self.context);
         let mut lists = vec![changes.clone()];
         while let Some(Part::Rows(_, next)) =
             self.input.pop_front_if(|it| matches!(it, Part::Rows(same, _) if *same == input))
@@ -347,8 +361,12 @@ impl DeltaRules {
     }
 
     fn run(&mut self) -> Metered<Phase> {
-        self.loaders
-            .finish(&mut self.derived.store, std::mem::take(&mut self.counted) >= self.context.parallelism.rows());
+        let counted = std::mem::take(&mut self.counted);
+        self.loaders.finish(&mut self.derived.store, counted >= self.context.parallelism.rows());
+        self.has_large_input = counted >= self.context.large_rows();
+        if !self.has_large_input {
+            self.growth += self.context.late_indexes.catch_up(&mut self.derived.store);
+        }
         let uncounted = std::mem::replace(&mut self.uncounted, Uncounted::Changes);
         self.metered(|derived, run| derived.run(uncounted, run))?;
         self.is_up_to_date = true;
@@ -442,6 +460,9 @@ impl DeltaRules {
     /// Ends the result, unless the step leaves too much. Usually its commit can wait until the result has been pulled.
     fn end_step(&mut self) -> Phase {
         let mut next = Phase::Committing;
+        if self.context.late_indexes.most_bytes(&self.derived.store) > 0 && !self.fits() {
+            self.context.late_indexes.catch_up(&mut self.derived.store);
+        }
         if !self.fits() {
             self.commit();
             self.derived.store.compact(&self.context.symbols);
@@ -459,6 +480,10 @@ impl DeltaRules {
     fn commit(&mut self) {
         self.scratch.pending.iter_mut().for_each(table::clear);
         self.scratch.adopted.clear();
+        self.context.late_indexes.catch_up(&mut self.derived.store);
+        if !self.context.has_loaded {
+            self.context.late_indexes.are_allowed = self.derived.code.strata.iter().all(|it| it.prunings.is_empty());
+        }
         self.collector.before_commit(&self.derived.store.tables);
         self.derived.store.commit();
         self.sweep();
@@ -500,7 +525,8 @@ impl DeltaRules {
 
     fn fits(&self) -> bool {
         let unstored = self.scratch.outputs.iter().map(|output| output.unstored_bytes).sum::<i64>();
-        self.derived.store.size().bytes + self.context.symbols.bytes() as i64 + unstored <= self.allowance()
+        let tables = self.derived.store.size().bytes + self.context.late_indexes.most_bytes(&self.derived.store);
+        tables + self.context.symbols.bytes() as i64 + unstored <= self.allowance()
     }
 }
 

@@ -1,11 +1,10 @@
 //! A program's large steps on several threads.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use cutwater_datalog::{File, compile};
 use cutwater_engine::{DeltaRules, Patience, WorkLimit};
 use cutwater_store::parallel::Parallelism;
-use rustix::time::{ClockId, clock_gettime};
 
 use super::{exactness::QUERIES, *};
 
@@ -54,18 +53,51 @@ fn square(condition: &str) -> (Plan, [Transaction; 3]) {
     (plan.clone(), [Vec::new(), on("+1"), on("-1")])
 }
 
-/// Both times are of one run, as the same work takes more CPU time whenever the machine is busier.
+/// Which thread takes a lane depends on which gets a core, so this goes by the lanes' work.
 #[test]
 fn the_join_from_one_row_is_shared_among_threads() {
-    let cpu =
-        || [ClockId::ThreadCPUTime, ClockId::ProcessCPUTime].map(|it| Duration::try_from(clock_gettime(it)).unwrap());
     let (plan, steps) = square("i = range(0, 24), a bxor b != i");
     let [_, mut evaluator] = evaluators(&plan, 8 << 10);
-    let before = cpu();
     let rows = evaluator.step(steps.to_vec()).concat().iter().map(|(_, rows)| rows.len()).sum::<usize>();
-    let [own, all] = [0, 1].map(|clock| cpu()[clock] - before[clock]);
+    let (own, all) = (evaluator.work() - evaluator.overlapped_work(), evaluator.work());
     assert_eq!(rows, 180_000);
-    assert!(own < all / 2, "the calling thread took {own:?} of {all:?}");
+    assert!(own < all / 4, "one thread has to do {own} of {all}");
+}
+
+/// `big` is searched by two keys. The joins from `left` and `right` come before and after its own, in the order of the text.
+#[test]
+fn small_changes_beside_a_large_one_find_its_rows_though_those_are_indexed_late() {
+    let rules = [
+        "answer(a, b) :- left(a), big(a, b), right(b).",
+        "answer(a, b) :- !left(a), big(a, b), !right(b).",
+        "answer(a, c) :- left(a), big(a, b), big(b, c), right(c).",
+        "answer(a, b) :- left(a), big(a, b). answer(a, c) :- answer(a, b), right(b), big(b, c).",
+        "answer(a, b) :- reach(a, b), right(b), left(a). reach(a, b) :- big(a, b). reach(a, c) :- reach(a, b), left(b), right(c).",
+    ];
+    for (seed, rules) in (0..).zip(rules.iter().cycle().take(4 * rules.len())) {
+        let relations = ".decl big, answer, reach(a: number, b: number) .decl left, right(a: number)";
+        let plan = compile(&[File::new("p.dl", format!("{relations} .input big, left, right .output answer {rules}"))])
+            .unwrap();
+        let (mut both, mut undivided) = (evaluators(&plan, 32), DeltaRules::new(&plan));
+        let (mut present, random) = (BTreeSet::new(), &mut fastrand::Rng::with_seed(seed));
+        for _ in 0..12 {
+            let mut toggle = |name: &str| {
+                let (count, width) =
+                    if name == "big" { ([1, 200][random.usize(..2)], 2) } else { (random.usize(..4), 1) };
+                let row = |_| Vec::from_iter((0..width).map(|_| random.u8(..24).to_string())).join(",");
+                changes(BTreeSet::from_iter((0..count).map(row)).into_iter().map(|row| {
+                    let key = (name.to_owned(), row.clone());
+                    if present.insert(key.clone()) || !present.remove(&key) {
+                        format!("+{row}")
+                    } else {
+                        format!("-{row}")
+                    }
+                }))
+            };
+            let transaction = plan.inputs().map(|(id, input)| (id, toggle(&input.name))).collect();
+            assert_eq!(step_alike(&mut both, &transaction), step_of(&mut undivided, &transaction), "{rules}");
+        }
+    }
 }
 
 #[test]

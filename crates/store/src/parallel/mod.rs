@@ -140,3 +140,16 @@ fn map_from_queue<T: Send, R: Send>(
     drop(queue);
     results.into_iter().flatten().collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use super::*;
+
+    #[test]
+    fn tasks_run_at_once_and_their_results_come_in_order() {
+        let (parallelism, barrier) = (Parallelism { threads: 2, ..Parallelism::default() }, Barrier::new(2));
+        assert_eq!(parallel_map(parallelism, 0..6, |task| (barrier.wait(), task).1), [0, 1, 2, 3, 4, 5]);
+    }
+}

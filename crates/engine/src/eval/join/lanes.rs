@@ -118,6 +118,7 @@ impl Join<'_, '_> {
     /// Runs a join until it has proved large. A query's goes to its end, unless it has many seeds and can be divided. Returns what is left of it.
     #[inline]
     pub fn begin(&mut self, task: Task) -> Metered<Vec<Lane>> {
+        self.complete_indexes(task)?;
         let mut seeds = 0..task.seeds.map_or(0, |(_, rows)| rows.len());
         let pause = match self.context.is_program {
             true => self.meter.work - self.context.large_work() as i64,
@@ -215,6 +216,8 @@ impl Join<'_, '_> {
             self.context.undefined += context.undefined;
             self.meter.spend(*work as usize)?;
         }
+        let works = harvests.iter().map(|it| it.work as u64);
+        self.context.overlapped_work += works.clone().sum::<u64>() - works.max().unwrap_or(0);
         let samplers = harvests.iter_mut().map(|it| std::mem::take(&mut it.context.sampler)).collect();
         self.context.sampler.merge(samplers, self.meter.work, &self.context.symbols)?;
         match maintenance {

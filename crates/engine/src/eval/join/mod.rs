@@ -34,6 +34,7 @@ use crate::{
     budget::{Meter, Metered, Size},
     eval::{
         code::{Code, Maintenance, Op, Source, Span},
+        late_indexes::LateIndexes,
         sampler::Sampler,
         stopwatch::Stopwatch,
         store::{Store, TableId},
@@ -76,6 +77,10 @@ pub struct Context {
     pub turns: usize,
     /// Whether a program's first step is over.
     pub has_loaded: bool,
+    /// The work that lanes on threads have done beside the longest of their turn.
+    pub overlapped_work: u64,
+    /// Those of a program's tables that lack some rows of the present step.
+    pub late_indexes: LateIndexes,
     /// Where a program's time goes.
     pub stopwatch: Stopwatch,
     /// Whose it is.

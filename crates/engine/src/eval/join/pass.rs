@@ -25,6 +25,9 @@ pub struct Pass {
     pub last_read: Option<u32>,
     /// Whether a join starts from all the rows that it is given, changed or not.
     pub takes_all: bool,
+    /// A table whose atoms count as being before all others, and whether the changed atom is one of those.
+    pub first: Option<Source>,
+    pub is_from_first: bool,
 }
 
 impl Pass {
@@ -46,14 +49,18 @@ impl Pass {
             is_rewound: false,
             last_read: None,
             takes_all: false,
+            first: None,
+            is_from_first: false,
         }
     }
 
     /// The visibility mask of an atom. A row is visible if it has all of these flags but `FRONTIER`, which it must not
     /// have.
     #[inline]
-    pub(super) fn visibility(&self, Search { source, role, .. }: Search) -> u32 {
-        if self.time(source) == OLD { OLD } else { self.masks[usize::from(role.recursive)][usize::from(role.earlier)] }
+    pub(crate) fn visibility(&self, Search { source, role, .. }: Search) -> u32 {
+        let is_first = self.first == Some(source);
+        let is_earlier = if is_first == self.is_from_first || role.recursive { role.earlier } else { is_first };
+        if self.time(source) == OLD { OLD } else { self.masks[usize::from(role.recursive)][usize::from(is_earlier)] }
     }
 
     /// The same pass in a run that may be rewound.
