@@ -108,12 +108,10 @@ impl Derived {
                     let uncounted = uncounted_in(join, table);
                     // An adopted table has rows that are not touched.
                     let are_all_touched = uncounted == Uncounted::Changes || !join.scratch.is_adopted(source);
-                    timed(join, Account::Table(table), |join| {
-                        match join.context.is_program && are_all_touched {
-                            true => join.store.refresh_own(summary, uncounted, join.context, join.meter),
-                            false => {
-                                join.store.refresh(summary, uncounted, join.context.symbols_or(join.shared), join.meter)
-                            }
+                    timed(join, Account::Table(table), |join| match join.context.is_program && are_all_touched {
+                        true => join.store.refresh_own(summary, uncounted, join.context, join.meter),
+                        false => {
+                            join.store.refresh(summary, uncounted, join.context.symbols_or(join.shared), join.meter)
                         }
                     })?;
                 }
