@@ -75,4 +75,48 @@ So the machines mostly waited, and for packets of their own making. What to chan
 ## Which coordination costs what
 Which of the pace, the readers' timeouts, the relay's heartbeat, the standbys' batches and the servers' turns make those packets, and what does each cost in the wait? Only these machines have such a network.
 
-With longer timeouts the false alarms end, but most packets stay. Which links carry those, and which phases are then the longest?
+The cheaper stand-in is scale 1 at five times its speed, which has the same graph and rate of changes. Switches were changed every 14 s within one run, and the last 10 s of each were counted.
+Each row is **one window of the first round.** The second round fell into the rush of new queries and a slower quarter of an hour, and had medians of 324 to 2,411 ms. A wait here counts from when a cut's oldest write was sent.
+
+| | cuts a second | median; p99, ms | changes of copy a second | cores |
+|---|---|---|---|---|
+| as it was | 62 | 421; 1,740 | 480 | 40.2 |
+| a pace of 30 ms | 33 | 265; 1,290 | 110 | 39.2 |
+| of 50 ms | 20 | 298; 1,192 | 144 | 37.5 |
+| every timeout 150 ms longer | 62 | 243; 1,016 | 15 | 38.4 |
+| and the relay's heartbeat 70 ms longer | 62 | 281; 2,482 | 0 | 37.0 |
+| and a pace of 30 ms | 33 | 244; 989 | 0 | 36.1 |
+| and standbys' batches of 300 ms | 33 | 309; 1,098 | 0 | 34.6 |
+| and a beat of 5 ms, and heads 5 ms further apart | 33 | 404; 1,275 | 3 | 35.5 |
+| and rests of 2 to 3 ms in all servers | 33 | 295; 1,284 | 0 | 33.3 |
+| that, with a fifth of the `progress` events | 33 | 245; 555 | 0 | 30.8 |
+| that, with all of them, and standbys at nice 15 | 33 | 263; 745 | 0 | 32.8 |
+
+The machines' hosts withheld 4 to 6 cores, more in some windows than in others, which moved the wait as much as most switches did. Only the longer timeouts and the slower pace were taken.
+The guess had been that false alarms made most of the packets. They made about a third of those between nodes.
+
+A second, traced run had the longer timeouts and a pace of 30 ms. Half of the machines had finished level 4 after 51 ms, and yet the evaluators had all views only after 215.
+The way to the last view went **through the relay 2.9 times, at over 30 ms each.** A chain of programs on one host crossed to the relay and back at each level, so a slow host was waited for at each. The relay's host sent twice the packets of any other.
+
+## What was built
+- **Timeouts that follow the round trips** (`control/src/slack.rs`). Each gateway reports its longest ping. While most go on seeing over 10 ms, the cut log's leader has all nodes add six times the excess, up to 300 ms.
+  The evaluators' own lag would be the more direct signal. But one slow program raises that at all of them, and its readers would then put up with it. Each reader could also learn its own timeouts, but in five places, and a sleeping program has no samples.
+- **A relay on each host** with eight programs or more. [That had been given up on paper](relays.md), for its packets. It has about as many as one relay, and spreads them.
+- **Log servers read the cuts at the leader.**
+
+Three runs each, in turn on the same 15 hosts, of the stand-in with its storm: 50 s, seed 87003, every check but the oracle's. The three changes were timed together. The timeouts alone have only the window above.
+
+| | before | after |
+|---|---|---|
+| outside storms: median | 428, 440, 563 ms | **206, 324, 391** |
+| p99 | 1,380, 1,440, 2,470 | 1,160, 1,370, 1,230 |
+| the storm's last diff | 3.3, 5.3, 3.3 s | 4.6, 3.0, 2.8 |
+| its restore's | 2.8, 4.6, 4.3 | 2.6, 2.5, 3.9 |
+| changes of copy | 8,753, 26,867, 26,964 | 2,417, 10,278, 8,456 |
+| cores | 40.9, 40.0, 39.9 | 42.1, 38.9, 37.2 |
+| cores withheld from the worst host | 1.7, 1.2, 1.9 | 0.6, 2.0, 2.0 |
+
+In the one run without a bad host, the evaluators had all views after 62 ms, and 74 at the last. Storms show no gain beyond the spread.
+
+## The second table
+Does the full size hold its times with those changes, and what do a kill of all hosts and a dead host then cost, with nobody acting?
