@@ -69,3 +69,25 @@ Here a program that keeps tenants apart gets only the one tenant's rows, so anot
 ## The witness
 The archive's last cut has its epoch and its branch, and the cluster its id. A cluster whose lineage does not lead through that cut has gone back, however far it has run since. The archiver writes that into the cut log's note and exits, so `status` goes on saying it.
 A cluster that goes back and then repairs rows, all while no archiver runs, passes for one with a gap.
+
+## Figures
+Build 4dbecc13 on a virtual machine of 32 cores (AMD EPYC), into a folder. `bench/archive` played the reference for 15 s (seed 8001, the cluster on 24 cores), in turn with and without an archiver. Every check but the oracle's held.
+
+| run | the cluster's cores | diffs: median, p99, longest, ms | lag: median, longest, ms | the archiver |
+|---|---|---|---|---|
+| without | 11.49 | 37.1, 103, 178 | | |
+| with | 10.71 | 35.8, 50.7, 103 | 496, 1,040 | 0.017 cores, 63 MiB |
+| without | 10.28 | 34.5, 47.7, 75.2 | | |
+| with | 10.80 | 35.8, 52.7, 70.5 | 529, 1,039 | 0.017 cores, 76 MiB |
+| without | 10.59 | 35.3, 344, 547 | | |
+| with | 10.30 | 35.3, 52.5, 71.9 | 560, 1,039 | 0.017 cores, 66 MiB |
+
+Two of the runs without were disturbed, so these do not show whether the archiver adds the 3 to 5 ms by which its p99 exceeds the best of those. No backup fell within the traffic, so the cost of one is not in them.
+
+`estate` at scale 1 ran once (seed 8002, 20 s). The archiver was started before the load of 40 million facts, so a restore replays that from records. The archive had 900 MiB, and the archiver took 171 MiB at most.
+A restore of a cut within the traffic took 29.6 s, and all nodes served after 58.1 s. Ten tenants' answers were those that the old cluster had given at that cut. One `ask --archive` took 38.5 s, and was equal too.
+
+**A miss:** before the traffic began, the lag reached 67 s there, and 4 to 6 s for the reference. Until the first backup it counts from the cluster's start, which may be all of the latter.
+For `estate` the run does not tell a late first backup from an archiver that fell behind the load. It copies one record at a time, and waits for each round of pages before it asks for the next.
+
+The drill's test lost 0.27 s and 31 of 3,338 writes in one run, with a debug build and SeaweedFS on loopback.
