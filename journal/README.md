@@ -270,6 +270,21 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Handicaps, and a gate that waits for no disk](handicaps.md)
 - [Opening format 12](opening-format-12.md)
 - [Pins: one rule for every past answer](pins.md)
+- [Images: a restart costs what has changed](images.md)
+- [Handovers: a move copies, and a revision keeps its tables](handovers.md)
+- [The archive is the logs' own entries, in a chain of objects](the-archive.md)
+- [Rules read real values](real-values.md)
+- [Clearing and reading one account's facts](one-accounts-facts.md)
+- [Tenants write their own facts](tenants-own-facts.md)
+- [Throttling the sources of an overload](throttling-sources.md)
+- [Idle logs](idle-logs.md)
+- [Moving a log to other servers](moving-logs.md)
+- [The pace of a full machine](the-pace-of-a-full-machine.md)
+- [Storms on idle cores](storms-on-idle-cores.md)
+- [Should a tenant wait only for the producers that can have its rows?](tenants-and-producers.md)
+- [A starved standby held the floor](a-starved-standby.md)
+- [Breaking images, the archive, tenants' writes and moving logs](breaking-images-archives-and-moves.md)
+- [Checks of images, the archive and scoped clears](checks-of-images-and-the-archive.md)
 
 ## Bugs
 
@@ -764,5 +779,7 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 700: killed nodes kept `up` from starting](bug-700-killed-nodes-kept-up-from-starting.md)
 - [Bug 721: a preview forgot a gap that had ended](bug-721-a-preview-forgot-a-gap-that-had-ended.md)
 - [Bug 722: a query that had waited first seemed to have grown most](bug-722-a-query-that-waited-first-seemed-to-have-grown.md)
+- [Bug 761: a preview missed a young query while the floor passed a gap](bug-761-a-preview-while-the-floor-passed.md)
+- [Bug 770: a query that was out of its subscription left no gap](bug-770-a-query-out-of-its-subscription.md)
 
 Unsteady tests, and their causes: [of the servers](unsteady-tests-of-the-servers.md), and [of the readers](unsteady-tests-of-the-readers.md).
