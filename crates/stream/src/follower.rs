@@ -55,6 +55,8 @@ const SHORT_TIMEOUT: Timeout = Timeout { silence: Duration::from_millis(70), gra
 /// The short timeouts apply for this long after a cut that came within their silence of the one before. That gives a
 /// standby, which is a batch behind, the time to get ahead.
 const SHORT_TIMEOUT_LASTS: Duration = Duration::from_millis(300);
+/// Fewer rows than this do not end a flow. Their progress follows at once, unless the copy has been cut off in between.
+const SMALL_CUT_BYTES: usize = 4 << 10;
 /// For this long after a flow, a copy has only the short grace to answer a probe.
 const RESPONSE_EXPECTED: Duration = Duration::from_millis(800);
 /// A silence is at least twice the mean interval between cuts, but never need be longer than this. An idle cluster's cuts come sooner.
@@ -138,6 +140,8 @@ pub(crate) struct Follower {
     last_frame: Instant,
     /// When rows last came of a cut that is still unfinished.
     mid_cut: Option<Instant>,
+    /// The weight of those rows.
+    unfinished: usize,
     /// When a cut last ended.
     last_cut: Instant,
     /// The moving average of the time between two cuts.
@@ -228,6 +232,7 @@ impl Follower {
             used_credit: 0,
             last_frame: Instant::START,
             mid_cut: None,
+            unfinished: 0,
             last_cut: Instant::START,
             mean_interval: Duration::ZERO,
             short_timeout_until: Instant::START,
@@ -299,6 +304,10 @@ impl Follower {
         self.last_frame = now;
         self.mid_cut = mid_cut.then_some(now);
         self.disconnects = 0;
+        self.unfinished = if mid_cut { self.unfinished + weight } else { 0 };
+        if mid_cut && self.unfinished < SMALL_CUT_BYTES {
+            return;
+        }
         let interval = if mid_cut { Duration::MAX } else { self.route.interval(now - self.last_cut) };
         let flows = !self.standby && interval < SHORT_TIMEOUT.silence;
         self.short_timeout_until = if flows { now + SHORT_TIMEOUT_LASTS } else { Instant::START };
