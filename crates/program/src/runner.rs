@@ -35,6 +35,8 @@ pub(crate) struct Runner {
     steps: Steps,
     /// Until its first result every step counts as large. That may take long, and the node may have to end it meanwhile.
     is_loading: bool,
+    /// Whether its last step was.
+    was_large: bool,
     limits: Limits,
     patience: Patience,
     /// `None` while a worker thread has it or it is lent, and once it is exhausted.
@@ -72,6 +74,7 @@ impl Runner {
         Runner {
             steps,
             is_loading: true,
+            was_large: true,
             limits,
             patience,
             evaluator: Some(evaluator),
@@ -104,6 +107,7 @@ impl Runner {
         evaluator.limit(self.limits.memory, self.limits.ceiling, self.limits.work);
         evaluator.limit_turns(self.limits.turn.clone());
         let is_large = self.is_large();
+        self.was_large = is_large;
         let mut input = Vec::new();
         if self.unfinished == 0 {
             std::mem::swap(&mut input, &mut self.input);
@@ -116,13 +120,13 @@ impl Runner {
             self.worker = Some(Job::start(io, move || {
                 decompress(&mut input, steps.parallelism, step_bytes);
                 push_input(input, &mut *evaluator);
-                let parts = pull(&mut evaluator, unfinished, worker_bytes);
+                let parts = pull(&mut evaluator, unfinished, worker_bytes, is_large);
                 (evaluator, steps.compress(parts))
             }));
             return;
         }
         push_input(input, &mut *evaluator);
-        let parts = with_pulse(&mut || pulse(io), || pull(&mut evaluator, unfinished, step_bytes));
+        let parts = with_pulse(&mut || pulse(io), || pull(&mut evaluator, unfinished, step_bytes, false));
         self.take_back(evaluator, parts.into_iter().map(Output::from));
     }
 
@@ -133,9 +137,9 @@ impl Runner {
             || self.has_large_commit()
     }
 
-    /// That would hold up the node's thread while it serves the result.
+    /// That would hold up the node's thread while it serves the result. A step that did not is no reason to call the node busy.
     fn has_large_commit(&self) -> bool {
-        self.evaluator.as_ref().is_some_and(|evaluator| evaluator.has_large_commit())
+        self.was_large && self.evaluator.as_ref().is_some_and(|evaluator| evaluator.has_large_commit())
     }
 
     fn is_large(&self) -> bool {
@@ -298,7 +302,7 @@ impl Runner {
             && !self.has_large_commit()
             && let Some(evaluator) = &mut self.evaluator
         {
-            pull(evaluator, 0, 0);
+            pull(evaluator, 0, 0, false);
         }
     }
 
@@ -330,9 +334,9 @@ fn push_input(input: Vec<Arrival>, evaluator: &mut dyn Evaluator) {
     }
 }
 
-/// Pulls until `unfinished` results are complete, or reach this size, or have taken a step's work, or a large commit is next.
+/// Pulls until `unfinished` results are complete, or reach this size, or have taken a step's work, or a large step's commit is next.
 /// With none unfinished, runs the deferred cleanup.
-fn pull(evaluator: &mut DeltaRules, mut unfinished: usize, limit: usize) -> Vec<Output<Changes>> {
+fn pull(evaluator: &mut DeltaRules, mut unfinished: usize, limit: usize, is_large: bool) -> Vec<Output<Changes>> {
     let (mut parts, mut bytes, enough) = (Vec::new(), 0, evaluator.work() + STEP_WORK);
     if unfinished == 0 {
         assert_eq!(evaluator.pull(), None, "a result without a cut");
@@ -344,7 +348,7 @@ fn pull(evaluator: &mut DeltaRules, mut unfinished: usize, limit: usize) -> Vec<
         };
         match &part {
             Part::Rows(_, changes) => bytes += changes.size(),
-            Part::End if evaluator.work() >= enough || evaluator.has_large_commit() => unfinished = 0,
+            Part::End if evaluator.work() >= enough || is_large && evaluator.has_large_commit() => unfinished = 0,
             Part::End => unfinished -= 1,
         }
         parts.push(match part {
@@ -388,6 +392,6 @@ mod tests {
             evaluator.push(Part::Rows(input, rows.finish()));
             evaluator.push(Part::End);
         }
-        assert!((1..5).contains(&pull(&mut evaluator, 5, usize::MAX).len()));
+        assert!((1..5).contains(&pull(&mut evaluator, 5, usize::MAX, false).len()));
     }
 }
