@@ -46,7 +46,7 @@ pub struct PlacementFlags {
     /// Which of them this machine is; with --join, its NAME or NAME@ZONE
     #[arg(long, value_name = "A")]
     pub host: Option<Host>,
-    /// Log servers, a multiple of three; fixed once there is data [default: as before, or by the sources and machines]
+    /// Log servers, a multiple of three; once there is data, `scale` changes it [default: as before, or by the sources and machines]
     #[arg(long, value_name = "N")]
     log_servers: Option<u16>,
     /// Query evaluators among which tenants are divided [default: as before, or by the network and machines]

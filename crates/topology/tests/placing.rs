@@ -121,8 +121,13 @@ fn programs_with_a_large_fan_in_keep_away_from_one_another_and_from_servers() {
     let layout = Layout::plan(&network(25), &on(40, 3)).unwrap();
     let is_light =
         |name: &str| name.starts_with("query-operator") || name.starts_with("examiner") || name.contains('_');
-    let heavy: Vec<_> = layout.nodes.values().filter(|node| !is_light(&node.name)).map(|node| &node.host).collect();
-    assert_eq!(heavy.iter().collect::<BTreeSet<_>>().len(), heavy.len());
+    let (relays, heavy): (Vec<_>, Vec<_>) =
+        layout.nodes.values().filter(|node| !is_light(&node.name)).partition(|node| node.name.starts_with("relay-"));
+    let hosts = BTreeSet::from_iter(heavy.iter().map(|node| &node.host));
+    assert_eq!(hosts.len(), heavy.len());
+    // Relays go where the small programs are, and those keep away from servers.
+    let servers = Vec::from_iter(heavy.iter().filter(|node| !matches!(node.kind, NodeKind::Program { .. })));
+    assert!(relays.iter().all(|relay| servers.iter().all(|server| server.host != relay.host)));
 }
 
 #[test]
