@@ -20,9 +20,13 @@ The builds had debug assertions, and the machine's load was 50 to 320 on 32 core
 | with JSON, and the fix of 761 | hunt, resumes, consumers, reads, races, previews, accounts |
 | 8003d4e0: images | record, changes, partial, undo, workers, edges, accounts; the audit with `--faults all,corrupt --hosts 3` and seed 9201 |
 | throttles and sleeping logs | hunt, record `--disks`, sources, strains `overload`, mistakes, reads, accounts |
-| ce04d2c1: the archive | 100 new seeds of each of seven kinds of the simulation |
+| ce04d2c1: the archive | 100 new seeds of each of eight kinds of the simulation |
 | df2941ec: adoption, fetches, and questions to the archive | changes, resumes, record, consumers, hunt `--bulk`, undo, partial |
 | the branches of scoped clears, of the archive, of moving logs and of late indexes | accounts; rules for the last |
+| **a release build after the last change of behaviour** | accounts with all its words, twice; changes, record, record `--disks`, hunt, resumes, consumers, reads, partial, mistakes, undo, races, workers, previews, rules, strains `overload`; the audit with all faults on three hosts, with seeds 9502 to 9504 |
+
+All 20 runs on the last build passed. They shared six cores of a busy machine, and the audits' p99 under faults was 28 s, 29 s and, with two revisions, 74 s.
+No new seeds of the simulation ran on that build, nor did the hunts of feeds and sinks. The new planted bugs were not run as part of this check.
 
 ## Where a checker was wrong
 
