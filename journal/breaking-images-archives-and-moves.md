@@ -12,7 +12,7 @@ Someone who had written none of them read each mechanism, and tried its likelies
 | Tenants' writes | A replay counted each tenant's rows by a scan of the whole source. With three million rows and 60 tenants, a restart of the leader stopped all writes for 17 s. | Running, at the size at which the index is built later | Fixed |
 | | Batches of 60,000 `clear`s kept a source's leader busy for 15 s of 15, within the tenant's quotas. | Running | Fixed: a limit, and each counts as a request |
 | The type `json` | `10e2147483647` was stored in a form that could not be read again, which hid its whole document from rules. | Reading | Fixed |
-| Throttling | It lapsed for 4 to 8 s after a restart of the cut log's leader, and around a paused copy. A pipelined producer then added minutes of backlog. | Running | The first is fixed. The fix of the second was not tried again |
+| Throttling | It lapsed for 4 to 8 s after a restart of the cut log's leader, and around a paused copy. A pipelined producer then added minutes of backlog. | Running | Both are fixed, by one further run of each |
 
 ## What held
 
@@ -30,6 +30,8 @@ Someone who had written none of them read each mechanism, and tried its likelies
 | A relay on each host | 40 programs, and about 65 faults. No chain stayed asleep. |
 | A chain of standbys | Eight programs in eight storms were at most 5.3 s behind, and nothing moved. |
 | A slow gateway (651) | A subscription's plain reader stayed and had every row. The Python client left. |
+
+Most of these drivers ran once more on a release build with all of it merged, and found nothing. So did a tenant's writes, with its quota and its producer, through three moves of its log and a restore from the archive.
 
 **A wrong guess.** Faults at random times during `scale --log-servers` seemed to test the move. But a move of small logs is a small part of the command's seconds, and about half came after it had returned. Only counting the catalogs hit the seal.
 
