@@ -62,3 +62,9 @@ once there is a new link to it, and a read at the leader waits for all that is o
 
 The first build was wrong all the same: 35 tests failed, some with two histories under one cut. The likely cause is that a leader which steps down within its term kept its own word, and counted its disk twice.
 It gains about 2 ms between zones and nothing on one machine, so it waits until a long search of seeds has passed.
+
+## A partition between a cut's rows and its progress
+
+One of the six simulated partitions took 502 ms, where most take 220. A reader had had the rows of a small cut and not its progress. It took that for the start of a large cut, and went back to its long timeouts.
+Rows of under 4 KiB now leave the timeouts as they are. With cramped sizes the same test took a second, for another reason: each step's late commit counted as large work, so its node claimed the cores, and readers gave every copy 400 ms more.
+Only the commit of a step that was itself large is now put off.

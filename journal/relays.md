@@ -12,6 +12,7 @@ At a pace of 4 ms, rows reach only 132 of the programs. On 102 hosts, 95% of the
   and without it the cluster is the one that it was. The same table gives an evaluator one message for all its views. Built.
 
 A relay for each host was given up on paper: 102 hosts have 1,542 pairs that talk, and each would do so once for each level of the graph. With one for each connected part and copy, no relay talks to another.
+That was later [reversed](where-the-time-goes.md#what-was-built), for hosts with eight programs or more.
 
 ## What it gains by itself
 Scale 1 with a thousand producers, on 32 cores that ran nothing else. Single runs of 7 s from one binary, with every check but the oracle's.

@@ -13,3 +13,17 @@
 
 The cores have fallen by 30%, mostly by [the pace](a-beat-and-a-pace-by-load.md), and the median has paid for that. No gain in the p99 is shown: it follows what the host withheld, and in the one undisturbed pair 0.7.0 had the better.
 Of the 10.6 cores, programs take 4.0, log servers 2.5, gateways 2.1, evaluators 1.3 and relays 0.8.
+
+## Again, at 4d74af94
+`bench/cost --seconds 12 reference eight`, three runs each in turn, with seed 2027 and every check but the oracle's. The clients stalled for over 120 ms in both runs of the first pair of `reference`.
+
+| | 0.7.0 | 4d74af94 |
+|---|---|---|
+| the reference: cores | 15.7, 15.3, 15.2 | 10.9, 10.5, 10.3 |
+| median, ms | 19, 16, 17 | 36, 35, 35 |
+| p99 | 64, 31, 32 | 114, 57, 47 |
+| on eight cores: median | 150, 139, 170 | 183, 126, 126 |
+| p99 | 419, 305, 336 | 420, 318, 322 |
+| cuts a second | 24, 25, 25 | 24, 26, 26 |
+
+On this quieter machine **the p99 is worse than 0.7.0's in every pair,** and above the 50 ms that `--wait` aims at in two. That is the price of a third fewer cores. On eight cores the two builds are level again.

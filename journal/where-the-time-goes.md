@@ -120,3 +120,54 @@ In the one run without a bad host, the evaluators had all views after 62 ms, and
 
 ## The second table
 Does the full size hold its times with those changes, and what do a kill of all hosts and a dead host then cost, with nobody acting?
+
+The build also has images, sleeping logs and [the pace by cuts in transit](the-pace-of-a-full-machine.md): it is 4d74af94, but for when a standby audits its image. Seed 87004, 220 s, on **other machines**, whose hosts withheld 3.0 cores in place of 6.1.
+So the two tables do not measure a gain. Every check held, and the oracle judged 92 tenants, who own 8 million facts.
+
+| | measured | the limit | the aim |
+|---|---|---|---|
+| outside storms and faults: median; p99 | **209; 439 ms** | 16 ms | a p99 of 100 |
+| the storm's last diff; its restore's | **4.1; 3.9 s** | 0.35 s | 2 s |
+| a write's acknowledgement: median; p99 | 39; 208 ms | 4 ms | |
+
+A cut's oldest write had waited 74 ms when the cut was taken, and 220 at the p99.
+
+| the median of 354 calm cuts | machines | half | 90% | the last | the last, at the p99 of cuts |
+|---|---|---|---|---|---|
+| the cut log has committed it | 3 | 18 | 25 | 25 | 110 |
+| log servers have the cut | 15 | 19 | 25 | 33 | 90 |
+| sources have published it | 15 | 20 | 32 | 42 | 131 |
+| programs of level 1 have | 15 | 27 | 37 | 41 | 105 |
+| level 4 | 8 | 35 | 47 | 49 | 132 |
+| level 5 | 5 | 46 | 58 | 58 | 149 |
+| level 6 | 1 | 66 | 66 | 66 | 171 |
+| evaluators have all views | 15 | 70 | 76 | 82 | 226 |
+| they have sent the diffs | 11 | 71 | 86 | 91 | 922 |
+| clients have them, by streams | 20 | 80 | 99 | 111 | 317 |
+
+| the storm | half | 90% | the last |
+|---|---|---|---|
+| programs of level 2 | 52 | 79 | 107 |
+| level 4 | 455 | 798 | 850 |
+| level 6 | 1,714 | 1,714 | 1,714 |
+| clients, by 37,368 streams | 2,080 | 2,758 | 4,001 |
+
+| before the faults: computing in nodes | sending, outside them | on disk | withheld | idle |
+|---|---|---|---|---|
+| 22.9: gateways 6.5, evaluators 5.9, logs 5.2, programs 4.2, relays 1.1 | **19.2** | 1.0 | 3.0 | 13.8 |
+
+Readers changed copy 18 times a second. Turns still took only 1.5 ms of the way to the last view, and 43 nodes on average waited for a core. No host was last in over 17% of the cuts at the evaluators.
+
+**All hosts were killed** at 151 s, and one died for good 49 s later, before the cluster had caught up. The programs went on from their images within 13 s. The evaluators started after those, and rebuilt their views on up to 25 cores.
+Diffs came again after about 45 s, and **the longest took 85 s,** where the aim is 25, and 0.6.0 took 50 without the second fault. The dead host's nodes moved by themselves, and nothing was lost.
+
+## What stands in the way
+- **The network's price.** Packets take 19 of the 42 cores that are used, and that did not fall. By the counts of the first table about half are `progress` events and their acknowledgements, which the contract asks for once a second on each of 100,000 connections.
+  With a fifth of them, one window took 2.5 cores less. On hosts that are two thirds busy a message takes 5 ms, and one by way of another host's relay 12.
+- **Half of the wait is before the cut:** 74 ms, and 18 for its commit. A write's own commit takes 26 ms for four messages and three syncs. That was not traced further. Followers that commit would save one message in each.
+- **One bad host sets the wait for all,** since each cut needs every host. In the stand-in, the median was 206 ms with no host short of more than 0.6 cores, and 324 and 391 with one short of two. Its readers can only turn to standbys, which take their cuts 100 ms at a time.
+- **In the storm the hosts are not full.** In the first table's, 9 cores stayed idle. The slowest host's level 4 takes twice the median one's, levels 5 and 6 add 0.9 s with little work of their own, and the last tenth of the streams takes 1.2 s more. Neither of the last two was traced.
+- **A rush of new queries** delays diffs by up to 1.8 s in the stand-in, though the views come on time. The likely cause is that a large tenant evaluates its new queries and its diffs in one queue.
+- **After a restart, evaluators have no images.**
+
+Not asked yet: 50,000 reads a second beside this, a zone's loss, a loss of power, and a run of an hour.
