@@ -67,4 +67,4 @@ It gains about 2 ms between zones and nothing on one machine, so it waits until 
 
 One of the six simulated partitions took 502 ms, where most take 220. A reader had had the rows of a small cut and not its progress. It took that for the start of a large cut, and went back to its long timeouts.
 Rows of under 4 KiB now leave the timeouts as they are. With cramped sizes the same test took a second, for another reason: each step's late commit counted as large work, so its node claimed the cores, and readers gave every copy 400 ms more.
-Only the commit of a step that was itself large is now put off.
+Only the commit of a step that was itself large, or proved to be long work, is now put off.

@@ -35,7 +35,7 @@ pub(crate) struct Runner {
     steps: Steps,
     /// Until its first result every step counts as large. That may take long, and the node may have to end it meanwhile.
     is_loading: bool,
-    /// Whether its last step was.
+    /// Whether its last step was, or proved to be long work.
     was_large: bool,
     limits: Limits,
     patience: Patience,
@@ -126,7 +126,11 @@ impl Runner {
             return;
         }
         push_input(input, &mut *evaluator);
-        let parts = with_pulse(&mut || pulse(io), || pull(&mut evaluator, unfinished, step_bytes, false));
+        let mut on_long_work = || {
+            self.was_large = true;
+            pulse(io)
+        };
+        let parts = with_pulse(&mut on_long_work, || pull(&mut evaluator, unfinished, step_bytes, false));
         self.take_back(evaluator, parts.into_iter().map(Output::from));
     }
 
