@@ -1,9 +1,9 @@
 //! Stories of the pace: how many cuts a cluster takes for a steady stream of writes, as its load and its queues change.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use cutwater_rows::Sign;
-use cutwater_runtime::NodeId;
+use cutwater_runtime::{IS_CRAMPED, NodeId};
 use cutwater_topology::{NodeKind, Publisher};
 
 use crate::{
@@ -20,12 +20,13 @@ fn while_written(story: impl AsyncFnOnce(&Cluster, &[NodeId])) {
     let cluster = &start(vec![program(PASS_ON, &[SOURCE], false)], 2, 600 * SECOND);
     cluster.wait.set(Duration::from_millis(20));
     cluster.layout.copies(Publisher::Cuts).into_iter().for_each(|server| cluster.world().restart(server));
-    let programs = nodes(cluster, |kind| matches!(kind, NodeKind::Program { .. }));
-    // Each write makes a cut, but no row. Rows would outrun a cramped link's credit, and that is an overload, and no queue of cuts.
+    let (programs, count) = (nodes(cluster, |kind| matches!(kind, NodeKind::Program { .. })), &Cell::new(0));
+    // New rows would outrun a cramped link's credit, and that is an overload, and no queue of cuts.
+    let next = || if IS_CRAMPED { 0 } else { count.replace(count.get() + 1) };
     let writer = |_| {
         task(async {
             loop {
-                write(cluster, Sign::Insert, &[["a", "b", "c"]]).await;
+                write(cluster, Sign::Insert, &[["a", "b", &next().to_string()]]).await;
             }
         })
     };
