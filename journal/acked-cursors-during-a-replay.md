@@ -21,4 +21,4 @@ later than the one that publishes the floor.
 
 ## What is left
 If the acknowledgement is in no cut yet when the request comes, and the floor passes its cursor before the same request is judged, the wait does not cover it. That
-takes a gateway that stalls for a seal, a saved answer and a cut, and an evaluator that is behind. It was not seen then, and is [bug 96](bug-96-an-acknowledgement-in-no-cut-yet.md).
+takes a gateway that stalls for a seal, a saved answer and a cut, and an evaluator that is behind. It was not seen then, and is [bug 96](bugs/bug-96-an-acknowledgement-in-no-cut-yet.md).

@@ -57,7 +57,7 @@ A network without added columns pays the first column, for each reader of a sour
 ## What the tests found
 - The cut log's leader told two tables apart by their digest, which had just been made blind to added columns. So it never declared one, and wide writes waited for ever.
 - `suppose` looked for the symbols of a supposed row in every column, and the examiner stopped at one that the row lacked.
-- The simulation's `--columns` adds up to two columns under faults, with writers and queries of every width. It found [bug 285](bug-285-a-stream-loses-its-tail.md), which has nothing to do with columns.
+- The simulation's `--columns` adds up to two columns under faults, with writers and queries of every width. It found [bug 285](bugs/bug-285-a-stream-loses-its-tail.md), which has nothing to do with columns.
   It also found that the simulated operator did not drain a lost host to which a gateway had been moved after the loss. Those were the only failures in 1,290 seeds.
 
 `bench/run --batch 1000 --column` adds one from the sources to a view under load. At scale 0.03, with a debug build, a storm and five faults, every check held, and the oracle judged 41,676 answers at 39 cuts.

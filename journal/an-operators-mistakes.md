@@ -23,7 +23,7 @@ The tests are `tests/system/history/test_mistakes.py`, `tests/system/restore/tes
 ## What stays
 
 - If the server that has moved since the snapshots is a source's, and has the highest id of its set, nobody dials it and nobody announces it. The others went on without the later writes, though it ran. Its host [now tells them](founding.md#wrong-guesses).
-  That was half of a fix, and [the rest](bug-261-a-moved-server-is-no-witness.md) came later.
+  That was half of a fix, and [the rest](bugs/bug-261-a-moved-server-is-no-witness.md) came later.
 - Gateways and evaluators that run on are no witnesses either, when snapshots take all log servers back. They rebuild, and `history` answers `410`.
 - If one host's disk is full to the last byte when all restart, its log waits until there is room. 0.5.0 does so too.
 
@@ -70,7 +70,7 @@ After a loss of power the second file is behind, so a log that was then cut shor
 | **The log grows ahead, and records each durable extent in itself, before any byte beyond the last extent.** | The growth is a hole, and shares a batch's fsync. Only a batch that outgrows the room (at least 128 KiB, and twice the batch before) takes a second. |
 
 Wherever the file is cut, the last extent that survives lies beyond the cut. A cut within the first record is the exception. So a file gets that record as a draft, in the background, and one without it counts as damaged if it has a file of lengths, as those of earlier formats have not.
-The record goes after its batch's marker: before it, a torn record and a whole marker would pass for damage. The file of lengths stays, for an end that is zeroed. What it misses there is bit for bit an earlier loss of power, so it was [later synced with each batch](bug-263-a-zeroed-end-passed-for-a-torn-batch.md).
+The record goes after its batch's marker: before it, a torn record and a whole marker would pass for damage. The file of lengths stays, for an end that is zeroed. What it misses there is bit for bit an earlier loss of power, so it was [later synced with each batch](bugs/bug-263-a-zeroed-end-passed-for-a-torn-batch.md).
 Two faults of the draft were caught by tests. A real vote in term 0 was read as an extent. And a start cut a file short at a block that a failed writeback had lost, so a disk that had refused writes for 2 s now stopped its cluster. It punches a hole there instead.
 
 ## Bug 264: a clone as a second seal
@@ -83,13 +83,13 @@ So the file `branches` now names the server that last ran in the folder, and ano
 
 The test of copies from before an upgrade failed once in a full run, and the cluster went on without the last write. Such a copy counted as outdated only beside a mate that had marked their branch as taken, which happens at a tick after its
 first commit. A mate that was killed before that tick was no witness. It now is as soon as it has an entry beyond the branch's start, as for forks. Side by side on a busy machine, the test failed in 3 of 24 runs before, and in none of 64 after.
-A mate that stops before it has any entry of the new version [can now tell too](bug-256-copies-from-before-an-upgrade.md).
+A mate that stops before it has any entry of the new version [can now tell too](bugs/bug-256-copies-from-before-an-upgrade.md).
 
 ## A fault of the fix of bug 261
 
 An empty replacement waited for ever if a leftover of an undone history said that it had succeeded its log server. A host with a catalog visits such a caller, refuses its history, and goes on. An empty one visited only callers that hear a
 majority. It now also visits the one that keeps it waiting. Nothing was lost. Side by side, `test_an_empty_host_follows_no_lone_leftover_of_the_other_history` failed in 6 of 24 runs before, and in none of 24 after.
-That wait has [since gone](bug-261-a-moved-server-is-no-witness.md).
+That wait has [since gone](bugs/bug-261-a-moved-server-is-no-witness.md).
 
 ## Bug 268: a copy that came within a renewal was sealed
 

@@ -92,7 +92,7 @@ The last diff came after 1.1 to 1.4 s in place of 2.8 to 3.6, and for the restor
 | | work in all | commits charged more | the worst |
 |---|---|---|---|
 | random programs | 0.99 | 409 of 36,000 | 1.9 times at a load, 1.1 above 20,000 units |
-| the same without [the split of rules at a `range`](bug-216-a-range-is-enumerated-before-its-guard.md) | 0.98 | 5 | 15 units more |
+| the same without [the split of rules at a `range`](bugs/bug-216-a-range-is-enumerated-before-its-guard.md) | 0.98 | 5 | 15 units more |
 | random joins with hubs | 0.91 | 1,146 of 36,000 | 14 units on 75; 1.05 times above 20,000 units |
 
 In a small case of the last kind, two more changed rows were routed. In the large one more steps of joins ran, and I did not find why.

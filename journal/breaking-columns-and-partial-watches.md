@@ -9,9 +9,9 @@ All three bugs needed two or three of those words at once. Each feature had held
 
 | bug | what met |
 |---|---|
-| [286](bug-286-a-view-is-opened-too-late.md), wrong answers | an added column, its rollback, and an evaluator's restart |
-| [287](bug-287-a-failure-within-a-tenants-gap.md), missing diffs | a failing query, a tenant's gap, and a replay |
-| [288](bug-288-a-rebuilt-worker-has-an-earlier-gap.md), restarts | workers, a tenant's gap, and a lost disk |
+| [286](bugs/bug-286-a-view-is-opened-too-late.md), wrong answers | an added column, its rollback, and an evaluator's restart |
+| [287](bugs/bug-287-a-failure-within-a-tenants-gap.md), missing diffs | a failing query, a tenant's gap, and a replay |
+| [288](bugs/bug-288-a-rebuilt-worker-has-an-earlier-gap.md), restarts | workers, a tenant's gap, and a lost disk |
 
 | what held | tried |
 |---|---|

@@ -6,7 +6,7 @@ Someone who had written none of them read each mechanism, and tried its likelies
 
 | subject | fault | how it was found | outcome |
 |---|---|---|---|
-| The table of changes | No gap while a query was out of its subscription. | Reading | [Bug 770](bug-770-a-query-out-of-its-subscription.md), fixed |
+| The table of changes | No gap while a query was out of its subscription. | Reading | [Bug 770](bugs/bug-770-a-query-out-of-its-subscription.md), fixed |
 | `restore --archive` | It stepped back to the last cut that divided no batch. Three sources with a backlog of `alone` batches leave none: 48,000 archived transactions of 33 s were dropped, with no error. | Reading. A first run at half that rate lost only 0.35 s. | Fixed: the batch is restored whole |
 | The archiver | On SIGTERM, one that was standing by exited with 0 and lacked the last write. | Reading | Fixed |
 | Tenants' writes | A replay counted each tenant's rows by a scan of the whole source. With three million rows and 60 tenants, a restart of the leader stopped all writes for 17 s. | Running, at the size at which the index is built later | Fixed |

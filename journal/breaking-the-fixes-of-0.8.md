@@ -1,7 +1,7 @@
 # Breaking the fixes of 0.8
 
-Someone who had written none of them read each fix, and tried its likeliest edges on real processes. That found two bugs, [640](bug-640-a-revision-staged-before-a-repair.md)
-and [641](bug-641-messages-in-a-backup.md), and both are fixed.
+Someone who had written none of them read each fix, and tried its likeliest edges on real processes. That found two bugs, [640](bugs/bug-640-a-revision-staged-before-a-repair.md)
+and [641](bugs/bug-641-messages-in-a-backup.md), and both are fixed.
 
 | subject | what was tried | outcome |
 |---|---|---|
@@ -11,7 +11,7 @@ and [641](bug-641-messages-in-a-backup.md), and both are fixed.
 | | 23 more requests with a revoked token at a frozen gateway. | All got `503`. |
 | Pins | 58 random runs with an oracle of the rows. Seven readers resumed through waits, failed and deleted queries, held diffs, reshards, a trimmed history and the loss of all evaluators' disks. Some began on 0.7.0. | 53 passed. One ran out of time, as its idle reads were too long. Four got `410` for an unacknowledged cursor, after the floor had been let past its gap's end. That is allowed, so the later runs resumed sooner. |
 | A repair's epoch | With and without a staged revision, a waiting tenant and a failed program. | 640. A partial watch waits as after a restore, which the manual now says. |
-| Compression | [Eleven ways to read a stream](bug-554-a-small-event-was-not-flushed.md), with and without nginx. | Only a Java `Reader` on a `GZIPInputStream` holds events back. |
+| Compression | [Eleven ways to read a stream](bugs/bug-554-a-small-event-was-not-flushed.md), with and without nginx. | Only a Java `Reader` on a `GZIPInputStream` holds events back. |
 | `backup -` | Pipes, links, slow readers, streams that were cut off or doubled, and a `revoke` meanwhile. | 641. |
 | `--drop-facts` | A delete behind a hold, with a restart; `rollback`; 25 races with a write. | No acknowledged row was dropped. |
 | Replacing a query | At the quota, with other columns, and in ten of the runs above. | Right. |
@@ -28,7 +28,7 @@ stayed away for two retentions, changed their queries, released diffs and ordere
 |---|---|---|
 | `replay` and orders on the pins (552, 308) | 14 runs of that driver. In ten, nodes were killed and paused, and four of those had writes of 70,000 rows. | 34,000 answers were right, and no cursor was refused. |
 | Kafka's headers (341, 342) | Read against what Kafka's cleaner leaves: empty batches, markers without records, and a scan that begins within a transaction. | Nothing. No broker was run. |
-| The table of changes (556), open files (559) | Read. | A query that is out of its subscription for a time has no `gap` for it: the table then has no rows of it. That is [bug 770](bug-770-a-query-out-of-its-subscription.md). |
+| The table of changes (556), open files (559) | Read. | A query that is out of its subscription for a time has no `gap` for it: the table then has no rows of it. That is [bug 770](bugs/bug-770-a-query-out-of-its-subscription.md). |
 | Hosts as witnesses (431) | Read. | A host's first testimony counts from when its first message is *read*. Two of the cut log's servers would have to be paused between their handshakes with it and that, through the write, the host's death and the revert. A second reading refuted that: the host testifies only once the server has named its cluster, which answers that first message. |
 | A huge `cutwater_generation` | A signer that puts microseconds there. | Bug 735, fixed: no revocation reached it. A generation that the next revocation would spare is refused. An earlier unknown one is served, as a restore forgets revocations. |
 | No cut for 60 s with two followers apart | Each of the three links of three hosts was cut, with six sources, also while the log servers were paused in turn. | Writes and cuts went on. The test's filter dropped all that one host sent to 127.0.0.1, and so its replies to everybody, whenever host 1 did not lead. It now spares replies. |

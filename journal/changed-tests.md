@@ -68,7 +68,7 @@ A reviewer who wrote none of these read their changes to existing tests. Each pl
 | `keeping-the-answer-of-a-moved-replica`, `forgetting-a-move-with-the-power` and `keeping-a-catalog-at-its-supervisor` were aimed anew | As strict. So are the three new ones, of ids and tenures. |
 | `counting-a-report-of-an-earlier-incarnation` names a unit test | Sound: that test had never met the bug, and catches it. The story that it named has gained an assertion, and lost none. |
 | `the_registry_goes_on_if_power_fails…` waits for the mark, and not for 2.5 s | As strict. The old time came before the mark, after which nothing would have moved. It still asserts that the replica has yet to move, and catches its planted bug. |
-| The seeds and the hunt lose disks during drains | Stricter: only exemptions went. But the hunt could put a copy from before a move on the new host, whose [label](bug-9-swapped-folders.md) is rightly refused. It now takes the label off such a copy, so the fault stays. |
+| The seeds and the hunt lose disks during drains | Stricter: only exemptions went. But the hunt could put a copy from before a move on the new host, whose [label](bugs/bug-9-swapped-folders.md) is rightly refused. It now takes the label off such a copy, so the fault stays. |
 
 A run of `changes.py` for this review failed by a fault of the hunt. Since d5ec7fb a reader registered its queries past the rule that lets a spy be refused a view that is not published to it.
 That rule applies again, as it did before.
@@ -118,7 +118,7 @@ so the catalog that the replica's move builds on reached nobody. They now hear e
 ## The record of an unknown log, in `formats.rs`
 
 `sound_data_that_cannot_be_read_stops_its_server_and_is_left_as_it_is` had a write-ahead record of an unknown source, and now has one of a program. A reviewer who did not make the
-change found the old form obsolete: to stop at such a source is [bug 12](bug-12-lost-catalog.md). The new one is as strict. It reaches the same refusal, and has the same checks of
+change found the old form obsolete: to stop at such a source is [bug 12](bugs/bug-12-lost-catalog.md). The new one is as strict. It reaches the same refusal, and has the same checks of
 the message and of the files. That an unknown source's records survive is checked by `crates/log/tests/logs/parking.rs`.
 
 ## Waits, the hunt and `rules.py` (6d90675, 9f7b938, f97a57f, 526f88a, 1a78c61)
@@ -153,7 +153,7 @@ A reviewer who wrote none of these read each changed line of `crates/sim`.
 
 | change | verdict |
 |---|---|
-| [Bug 129](bug-129-a-simulated-client-sleeps-on.md): a gateway that ends wakes the clients | The old form was wrong, as a closed socket wakes a real client. It only sets the flag by which waiting tasks look again. No deadline, limit or check changed, and it gives no reply, so a gateway that runs and is silent still fails the run. |
+| [Bug 129](bugs/bug-129-a-simulated-client-sleeps-on.md): a gateway that ends wakes the clients | The old form was wrong, as a closed socket wakes a real client. It only sets the flag by which waiting tasks look again. No deadline, limit or check changed, and it gives no reply, so a gateway that runs and is silent still fails the run. |
 | `workers_evaluators_and_examiners_leave_a_dead_host…` lets a log server move | The old form demanded bug 55. Only a log server that began on the dead host may move. Every gateway and other log server must stay, as before, and a new story has one stay that has no host to go to. |
 | `the_registry_goes_on_if_power_fails…` shares `move_a_replica_unheard` | As strict: the same steps and the same assertion. |
 | Disks are lost in the same phases as drains; four new faults | Stricter, as two exemptions went. A run draws from 22 kinds of fault for 19, so each old one comes a little less often. |
@@ -174,7 +174,7 @@ A reviewer who wrote neither read these, and ran them.
 
 | change | verdict |
 |---|---|
-| `deleting_the_query_that_reads_a_lagging_view_frees_its_tenant` gets its diff before the deletion | The old form asserted [bug 91](bug-91-failing-program-stops-other-queries.md). The new one is as strict: a fork is dropped only once its tenant has caught up, so the count of 0 and the next diff show that the tenant is free. It fails without forks. |
+| `deleting_the_query_that_reads_a_lagging_view_frees_its_tenant` gets its diff before the deletion | The old form asserted [bug 91](bugs/bug-91-failing-program-stops-other-queries.md). The new one is as strict: a fork is dropped only once its tenant has caught up, so the count of 0 and the next diff show that the tenant is free. It fails without forks. |
 | The planted bug in which progress tells how far the registry has been read | The same fault on the moved line. Planted by hand, it fails seed 0 of its test. |
 | The planted bug in which the floor drops diffs during a failure | The same fault on the moved line. Planted by hand, it fails its test. |
 
@@ -189,7 +189,7 @@ A reviewer who wrote none of these read and ran them.
 
 | change | verdict |
 |---|---|
-| The simulation's `work` went from 20,000 to 200,000 ([bug 130](bug-130-small-query-ended-for-its-work.md)) | The old form was wrong for long symbols. A fetch copies and hashes each row, and is charged the unit for 32 bytes that searching and sending always cost. At the default that is 16 GB of text in one cut, so `memory` or the machine ends such a query first. **Weaker for the other nine runs in ten, and mended:** they have 20,000 and their old queries again. |
+| The simulation's `work` went from 20,000 to 200,000 ([bug 130](bugs/bug-130-small-query-ended-for-its-work.md)) | The old form was wrong for long symbols. A fetch copies and hashes each row, and is charged the unit for 32 bytes that searching and sending always cost. At the default that is 16 GB of text in one cut, so `memory` or the machine ends such a query first. **Weaker for the other nine runs in ten, and mended:** they have 20,000 and their old queries again. |
 | `a_query_that_grows_slowly…` in `budgets.rs` no longer expects the query to be ended | The old form required bug 79. Stricter: the query now comes to 20 budgets, for 3, and is still restored. It fails without the further attempts. |
 | `trial_rebuilds_change_no_diff…` calls for its rebuilds | As strict. There are no trials left to cause them, and the limits and diffs are the same. |
 | The runaway of `the_symbols_of_a_runaway_are_freed…` stores its symbols | The old form required bug 79, as symbols that are only tested now take no memory. As strict: the budget, the full tenant and both outcomes are the same. |
@@ -315,7 +315,7 @@ It expected a feed with `sslmode=require` and `sslrootcert` to take a certificat
 `a_host_that_is_restored_among_those_of_the_old_cluster_stays_apart_from_them` took any file `catalog` for the other cluster's. It failed once on a machine so busy that it took 90 s, in which the old cluster may move nodes off a silent host, and so get a later catalog of its own.
 The restored host must still have none. For the others it now reads whose the catalog is. A reviewer found it as strict, and so the next, and the replaced tests of `sightings.rs` and of `sslmode=require` stricter.
 
-`an_evaluator_stays_ready_after_the_long_rebuild_of_one_of_a_tenants_queries` first looked 6 s after the restart, and expected the evaluator not to be ready yet, which is [bug 193](bug-193-a-rebuild-keeps-gateways-unready.md).
+`an_evaluator_stays_ready_after_the_long_rebuild_of_one_of_a_tenants_queries` first looked 6 s after the restart, and expected the evaluator not to be ready yet, which is [bug 193](bugs/bug-193-a-rebuild-keeps-gateways-unready.md).
 It now looks every half second from the first, for as long, and expects the same: first not ready, and then ready for good.
 
 `a_quiet_log_gains_no_files_as_its_servers_restart` is unchanged. It came to fail with ten files, of which four were segments, as many as a recovery left. A recovery now leaves three.
@@ -336,11 +336,11 @@ server's start (bug 214) made seed 0 one of the others. They now come in the sam
 ## Two new scripts
 
 `174_metrics_that_nodes_report_only_at_times.py` polled for a metric that lasts only until a gap is logged, and saw it in 4 of 8 tries. It failed once for that. With `--pace 1s` it saw it in 4 of 4. Its verdicts and limits are the same.
-`141_producers_with_odd_names.py` no longer expects the producer `.` to be taken with gaps in its `seq`, as the Rust client [cannot do that safely](bug-141-producers-write-on-top-of-a-restore.md). A reviewer found the first as strict. The second is weaker by that case, which is now refused on purpose.
+`141_producers_with_odd_names.py` no longer expects the producer `.` to be taken with gaps in its `seq`, as the Rust client [cannot do that safely](bugs/bug-141-producers-write-on-top-of-a-restore.md). A reviewer found the first as strict. The second is weaker by that case, which is now refused on purpose.
 
 ## A staged revision in a lost relation's way
 
-A test in `topology/src/catalog/lost.rs` expected that nothing is put back while a staged revision has the lost relation's index. That was [bug 113](bug-113-relations-after-a-restored-registry.md)'s wrong answer.
+A test in `topology/src/catalog/lost.rs` expected that nothing is put back while a staged revision has the lost relation's index. That was [bug 113](bugs/bug-113-relations-after-a-restored-registry.md)'s wrong answer.
 It now expects that of a committed revision, and a new test expects the staged one to be discarded. Someone who did not write the change has read it, and found it as strict.
 
 ## The list of gateways in `record.py`
@@ -354,22 +354,22 @@ Someone who did not write the change has run all three, and found them as strict
 
 ## Two lost disks, and moves out of turn
 
-Three tests expected two empty servers to be refilled without an operator, which is [bug 177](bug-177-one-old-and-two-new-disks.md#a-third-that-was-only-cut-off) as the third sees it. `178_replaced_hosts_follow_the_last_replica.py` now runs `trust-disk` once the
+Three tests expected two empty servers to be refilled without an operator, which is [bug 177](bugs/bug-177-one-old-and-two-new-disks.md#a-third-that-was-only-cut-off) as the third sees it. `178_replaced_hosts_follow_the_last_replica.py` now runs `trust-disk` once the
 two hosts have followed the call, and expects the same write. `earlier/177_two_empty_hosts_beside_an_earlier_third.py` and the one in `identity.rs` expect the wait, and then the same as before.
 The script of the third that was cut off ends at the warning that the two wait, as `177_one_old_and_two_new_disks_are_called_late.py` does, and not after 60 s.
 
-Three tests in `moves.rs` expected an old or empty replica to believe two newcomers, which is [bug 213](bug-213-later-hosts-take-a-put-back-replica.md#moves-out-of-turn) as it sees it. They now give it the catalog, as its host would, and expect the same.
+Three tests in `moves.rs` expected an old or empty replica to believe two newcomers, which is [bug 213](bugs/bug-213-later-hosts-take-a-put-back-replica.md#moves-out-of-turn) as it sees it. They now give it the catalog, as its host would, and expect the same.
 A fourth pauses the empty replica's mates for 60 s, and not for 2 s.
 
 Someone who did not write the change has checked these. The script of bug 178 is weaker on purpose, and hides no promise, as two disks are lost. **Two of the tests in `moves.rs` are weaker, and hid a broken promise:**
 beside a predecessor that runs, a real host may never get that catalog. Two scripts showed that, under bug 213. The others are as strict.
 
-That stall has since been [mended](bug-213-later-hosts-take-a-put-back-replica.md#histories-are-told-apart-by-their-terms), and the two `tests/bugs/213_*_waits_beside_a_host_that_was_left.py` must now pass, with the same steps and limits.
+That stall has since been [mended](bugs/bug-213-later-hosts-take-a-put-back-replica.md#histories-are-told-apart-by-their-terms), and the two `tests/bugs/213_*_waits_beside_a_host_that_was_left.py` must now pass, with the same steps and limits.
 The two tests in `moves.rs` cannot be as they were. They have no supervisors, and a log server that believed the newcomers by itself is the very bug. The scripts demand of whole hosts what those demanded of the servers.
 
 ## Two scripts whose fixes were undone (bugs 182 and 220)
 
-`182_a_replacement_in_parts_with_new_wrappers.py` demanded a refusal between parts, which [holds the source](bug-182-more-retries-with-spent-rows.md). Its demand that the relation keep its rows is now `open/182_a_retry_in_parts_with_new_wrappers.py`.
+`182_a_replacement_in_parts_with_new_wrappers.py` demanded a refusal between parts, which [holds the source](bugs/bug-182-more-retries-with-spent-rows.md). Its demand that the relation keep its rows is now `open/182_a_retry_in_parts_with_new_wrappers.py`.
 Its other half is `182_rows_that_are_truly_empty_are_written.py`, with one case more. `kafka/220_a_plain_key_and_one_in_quotes.py` has moved to `kafka/open`, and demands the same.
 Someone who did not write the change found the first weaker, and the added case one that demanded a loss. On that advice the first demands both rows again, and the case is gone.
 
@@ -384,7 +384,7 @@ Someone who did not write the change has run it, found it as strict on the answe
 
 ## A client that leaves a paused gateway
 
-`a_client_that_was_told_of_one_gateway_…` in `crates/cli/tests/cluster/gateways.rs` waited for a write to fail with "another gateway answers sooner", which is [bug 230](bug-230-a-request-ended-as-its-gateway-was-left.md).
+`a_client_that_was_told_of_one_gateway_…` in `crates/cli/tests/cluster/gateways.rs` waited for a write to fail with "another gateway answers sooner", which is [bug 230](bugs/bug-230-a-request-ended-as-its-gateway-was-left.md).
 It now waits for that write to succeed while the gateway is paused, and fails on that error.
 Someone who did not write the change found the old test wrong, and the first new form weaker, as a timeout could turn the client for a later try. On that advice each try has a new client.
 
@@ -408,7 +408,7 @@ Eight such clients make it fail each time, in the same words. `close_clients` in
 
 A client learns of the other gateways, and leaves one that stalls for 80 ms. These tests need it at the one that they name, so they now call that `localhost`, by which it learns of no other. Their clusters, limits and verdicts are the same.
 
-- `a_watch_waits_for_its_positions_for_as_long_as_its_gateway_does` has no time to retry, and failed if its client moved twice in the 30 s. The move itself is tested by the script of [bug 230](bug-230-a-request-ended-as-its-gateway-was-left.md).
+- `a_watch_waits_for_its_positions_for_as_long_as_its_gateway_does` has no time to retry, and failed if its client moved twice in the 30 s. The move itself is tested by the script of [bug 230](bugs/bug-230-a-request-ended-as-its-gateway-was-left.md).
 - `quotas_change_at_every_gateway_and_for_clients_that_are_connected` expects a second stream to be refused, which holds only at the gateway that has the first.
 - The two `a_gateway_that_has_missed_…` in `inside.rs` watch at one gateway, and expect the other not to know the revision.
 
@@ -555,7 +555,7 @@ A model that had not written the changes read them on f630c8a3.
 |---|---|
 | The far link no longer refuses the retry of an empty transaction | The old form was wrong: a fence names no relation. As strict. |
 | The thin volume is set up twelve times at most, not three | Its file system aborted in 3 of 10 set-ups, so the test could fail without having made its fault. As strict: the first set-up that does not abort still decides. |
-| The stopped replacement's retries are dropped, and its stalled part is sent late | A retry could race the signal. Stricter: it shows [bug 284](bug-284-a-late-part-after-a-restore.md). |
+| The stopped replacement's retries are dropped, and its stalled part is sent late | A retry could race the signal. Stricter: it shows [bug 284](bugs/bug-284-a-late-part-after-a-restore.md). |
 
 ## From 7f2135f5 on
 

@@ -23,7 +23,7 @@ The audits had `--faults all,corrupt --hosts 3 --batch 100`, their storms, and r
 
 Clingo judged 176 cuts on the first commit, and 57 on the second. There the hunts judged 900,000 events, among 1,233 faults.
 
-- **[Bug 270](bug-270-a-restart-makes-a-query-younger.md):** an acknowledged cursor got `410` after evaluators had resumed from their manifests.
+- **[Bug 270](bugs/bug-270-a-restart-makes-a-query-younger.md):** an acknowledged cursor got `410` after evaluators had resumed from their manifests.
 - **Bug 271** came from asking what three replaced tests had guarded. A query that ran away within a gap was not ended. In 391 s its tenant's backlog took 325 MB of the evaluator's disk, for a view of 200 rows. On c81bdc63 it is ended, as on d6bc2756.
 
 ## Changed tests

@@ -27,7 +27,7 @@ The simulation ran 13,400 new seeds, a hundred at a time in each of its eleven m
 
 ## What is open
 
-- **[Bug 290](bug-290-a-mended-tenant-waits-again.md):** a mended tenant waits again at a revision, and gets a second merged diff.
+- **[Bug 290](bugs/bug-290-a-mended-tenant-waits-again.md):** a mended tenant waits again at a revision, and gets a second merged diff.
 - **Bug 291:** a revision halved a tenant's quota `rows`, and pointed two views elsewhere, so that four of its queries grew alike. Only one could stay. The preview kept the oldest, and the evaluators the second.
   It is of bug 281's kind, without a failed program. Probably the two break the tie differently. The cause was not traced, and no older build was tried.
 - **Seed 43000287 of `--tenants`,** on adae8d8e: "a revision neither comes into force nor is discarded". A log server ran on another cluster's disk just after the founding. Two hosts that had yet to join then said that the cluster has no host of their name,
@@ -66,7 +66,7 @@ Nothing from outside held `partial=ok` or added columns to a model at every even
 - It forbade other tenants' changes in a merged diff, though they were of that very cut (410062). It now lists the cuts.
 - It excused bug 290, until `consumers.py` met that too.
 
-It ran on builds that had [bug 286](bug-286-a-view-is-opened-too-late.md), and did not meet it. Nor did any run here meet 287 or 289. Others found those three.
+It ran on builds that had [bug 286](bugs/bug-286-a-view-is-opened-too-late.md), and did not meet it. Nor did any run here meet 287 or 289. Others found those three.
 
 Two hunts were older than the product. `sources.py` gave `recover` the first network, which that has refused since cd885cfa, and now gives it the latest that it takes. The case `strangers` demanded that an empty host
 with another network file serves nothing, but since 05fee51a it takes the cluster's. It must now serve, and only exact answers. [The changed tests](changed-tests.md) have another reviewer's verdicts.

@@ -1,7 +1,7 @@
 # Checks of images, the archive and scoped clears
 
 A model that had written none of these features held the product to [its promises](../tests/promises.md) while they landed. **No acknowledged write was lost, and no event or read had a wrong row.**
-It found one wrong preview, [bug 761](bug-761-a-preview-while-the-floor-passed.md), and [a standby that starved](a-starved-standby.md), bug 760.
+It found one wrong preview, [bug 761](bugs/bug-761-a-preview-while-the-floor-passed.md), and [a standby that starved](a-starved-standby.md), bug 760.
 
 ## The method
 

@@ -1,7 +1,7 @@
 # Checks of version 0.6
 
 All ran on one machine of 32 cores, side by side, at a load average of 60 to 400. So no latency here means anything: [the costs](cost-of-the-fixes.md) were timed elsewhere.
-The mends of bugs 231 to 249 came later, and have [checks of their own](#the-last-mends). 807f552 differs from e0c2365 only by undoing a mend of [bug 225](bug-225-charged-for-a-key-that-it-leaves.md), and 4b0f51c lacks the last mends of bugs 60, 182, 227 and 230.
+The mends of bugs 231 to 249 came later, and have [checks of their own](#the-last-mends). 807f552 differs from e0c2365 only by undoing a mend of [bug 225](bugs/bug-225-charged-for-a-key-that-it-leaves.md), and 4b0f51c lacks the last mends of bugs 60, 182, 227 and 230.
 
 | check | commit | result |
 |---|---|---|
@@ -21,13 +21,13 @@ The mends of bugs 231 to 249 came later, and have [checks of their own](#the-las
 
 - **Seed 8008249 with `--hosts`** fails, in 0.5.0 too, for a node that does not catch up. Its evaluator has, but holds the floor at a cut far above it, while it waits for room for a gap's answers. The checker takes that for being behind.
   With ten times its limit the hold ends by itself, and every promise holds. The checker has since [been changed](changed-tests.md#a-hold-on-the-floor-that-was-taken-for-lag), and the seed passes.
-- **Seed 9100106 with `--starved`** fails, on e0c2365 too. An evaluator without lag holds the floor before a gap for 120 s, at a retention of 2 s, and no answer was refused for lack of room. That was [bug 244](bug-244-evaluators-drop-each-others-gap-answers.md), and the seed passes now.
-- **The reproduction of bug 60** failed on 4b0f51c, which led to [a fix](bug-60-failed-starts-fill-the-disk.md). That of bug 49 failed once on e0c2365, at 300 bytes a cut, which is its limit, while the load halved the number of cuts.
+- **Seed 9100106 with `--starved`** fails, on e0c2365 too. An evaluator without lag holds the floor before a gap for 120 s, at a retention of 2 s, and no answer was refused for lack of room. That was [bug 244](bugs/bug-244-evaluators-drop-each-others-gap-answers.md), and the seed passes now.
+- **The reproduction of bug 60** failed on 4b0f51c, which led to [a fix](bugs/bug-60-failed-starts-fill-the-disk.md). That of bug 49 failed once on e0c2365, at 300 bytes a cut, which is its limit, while the load halved the number of cuts.
   Run side by side at a lower load, 0.5.0 left 35 and 42 bytes a cut, and e0c2365 38 and 43.
 - **Four planted bugs were no longer caught** by the simulations that they named, so `planted/run` failed: `trusting-a-trial-of-an-earlier-epoch`, `going-on-without-the-first-cut-of-a-forgotten-gap`, `serving-a-stale-answer` and
   `taking-another-clusters-disk-for-an-old-one`. Later guards kept those tests from their point, and [each is caught again](changed-tests.md#five-planted-bugs-that-got-through). The fifth, `honouring-a-cursor-of-an-ended-epoch`, now names another test, which catches it.
 - **On 0.5.0, a soak at a load of 340** had 10 writes refused during revisions. Starvation is the likely cause, and was not shown to be.
-- **On 0.5.0, a run on many hosts stood still for 8 minutes,** until an empty host was started in place of a dead one. That had died 5 s after another log server's restart, which looks like [the wait that promise 5 demands](bug-55-dead-log-host.md).
+- **On 0.5.0, a run on many hosts stood still for 8 minutes,** until an empty host was started in place of a dead one. That had died 5 s after another log server's restart, which looks like [the wait that promise 5 demands](bugs/bug-55-dead-log-host.md).
   The run above waits for the log servers to catch up before such a death, and so is weaker in that.
 
 ## The last mends
@@ -54,5 +54,5 @@ The soak, the timing and the fresh clone were not repeated, and these runs had n
 - **Seed 206008 of `record.py`** failed, as `troubled_drain` gave `--join` and `drain` a list of gateways of which none was left. With the new list the host joined at once. That is from its logs, and the checker has not been mended.
 - **Seed 205012 of `changes.py`** failed for a merged diff. A reader had gone back to an expired cursor, and was served from the answer before the next gap. The diff equalled the model, and the interface allows it,
   but `judge_merges` excuses it only for other readers. That too is from the logs, and has not been mended.
-- **The first run on 27 hosts** missed its limit for a log server's move, which is [bug 251](bug-251-stalls-keep-a-log-server-on-a-dead-host.md).
+- **The first run on 27 hosts** missed its limit for a log server's move, which is [bug 251](bugs/bug-251-stalls-keep-a-log-server-on-a-dead-host.md).
   The second made no partition and paused no log server while a log host was dead. Both were starved of CPU, and took few, large cuts.

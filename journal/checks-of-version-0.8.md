@@ -62,7 +62,7 @@ Someone else has read the first three changes, but for a last line of `previews.
 | changed with the promise | Three stories of moves: gateways leave a dead host, and a log server may share a zone. |
 
 **Promises that are weaker than in 0.7.0.** A witness that has [retired, or is a bystander](retiring-hosts.md), is no longer awaited. Cuts rise along a stream but for the snapshot after a provisional diff. `answer` and `ask` wait while a source has no leader.
-A reader that breaks off within a replay, and goes on from its own id without `replay=true`, can still keep a stale row; [bug 552](bug-552-a-merged-diff-left-a-stale-row.md) has that.
+A reader that breaks off within a replay, and goes on from its own id without `replay=true`, can still keep a stale row; [bug 552](bugs/bug-552-a-merged-diff-left-a-stale-row.md) has that.
 
 ## The slow tier and the planted bugs
 

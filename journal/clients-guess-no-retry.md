@@ -1,7 +1,7 @@
 # The clients guess at no retry
 
 **Problem.** After `Unavailable` a program either repeats its `write`, or goes on and later writes the same rows again. The Python and TypeScript clients told the two apart by reading the log
-([bug 30](bug-30-clients-guess-a-retry.md)). They also tried to tell an empty iterator from one that a failed call had used up. Each fix left a remainder: bugs 142, 143, 173, 181, 182, 207 and 223.
+([bug 30](bugs/bug-30-clients-guess-a-retry.md)). They also tried to tell an empty iterator from one that a failed call had used up. Each fix left a remainder: bugs 142, 143, 173, 181, 182, 207 and 223.
 The last two open ones, 182 and 207, could empty a relation or drop a confirmed write. A named producer had a third guess with no fault at all: it began at `seq` 1, so a job that ran twice had its second write confirmed as a retry.
 
 **Options.**

@@ -1,6 +1,6 @@
 # Comparing the replicas' rows
 
-[Bug 292](bug-292-a-checkpoint-left-a-full-segment-open.md) depended on when a checkpoint came, and each replica takes its own at another time. So one could ignore a delete that the others applied.
+[Bug 292](bugs/bug-292-a-checkpoint-left-a-full-segment-open.md) depended on when a checkpoint came, and each replica takes its own at another time. So one could ignore a delete that the others applied.
 Raft compares only entries. An answer then depended on which replica its evaluator happened to read, and nothing said so. Each heap already had a digest of its rows, which only checked its own files.
 
 ## Options
@@ -26,5 +26,5 @@ It is refilled by the path for a damaged disk, and only while both mates are who
 ## Limits
 
 - A replica that 0.6.0 refilled from a wrong one may show no sign of it. The two then outvote a third that is right, which logs that it differs. The first still lists its suspect rows.
-- A replica that is not suspect serves until a difference shows, which takes up to about a second. Its epoch [then ends](bug-292-a-checkpoint-left-a-full-segment-open.md#a-repair-begins-an-epoch), so what was derived from it is rebuilt.
+- A replica that is not suspect serves until a difference shows, which takes up to about a second. Its epoch [then ends](bugs/bug-292-a-checkpoint-left-a-full-segment-open.md#a-repair-begins-an-epoch), so what was derived from it is rebuilt.
 - The registry and the cut log keep their states in memory, and are not compared.

@@ -44,4 +44,4 @@ The evaluator still stops, but for the true reason, so no answer was ever at sta
 
 ## What is left
 The lineage is never shortened, as an acknowledged cursor may be of any branch. It grows by at most 20 bytes an election. A restore of some
-sources' logs without the cut log is not noticed by this, but by [a later check](bug-14-restored-source-logs.md).
+sources' logs without the cut log is not noticed by this, but by [a later check](bugs/bug-14-restored-source-logs.md).

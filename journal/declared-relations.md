@@ -2,8 +2,8 @@
 
 ## The problem
 A row names its relation by an index, and only the catalog said what that meant. The catalog is in the registry, which can go back or be lost
-while the sources do not. It then gave the index to the next new relation, which had another's rows: bugs [113](bug-113-relations-after-a-restored-registry.md),
-[166](bug-166-returning-host-runs-undone-rules.md), [176](bug-176-a-host-that-missed-an-apply-stops-writes.md), 199 and [201](bug-201-lost-sources-come-back-on-other-servers.md).
+while the sources do not. It then gave the index to the next new relation, which had another's rows: bugs [113](bugs/bug-113-relations-after-a-restored-registry.md),
+[166](bugs/bug-166-returning-host-runs-undone-rules.md), [176](bugs/bug-176-a-host-that-missed-an-apply-stops-writes.md), 199 and [201](bugs/bug-201-lost-sources-come-back-on-other-servers.md).
 
 Each fix had added a mechanism: a record beside each log, a vote of the mates on it, a vote of the servers before an `apply` or a backup, a digest in the
 handshake, and gossip about whose digest counted. That was 779 lines in six files, and two scripts still reproduced: a relation that only the third server knew was given away, and a

@@ -32,7 +32,7 @@ A `clear` is a few bytes that may delete millions of rows, and small entries are
 
 Kafka fences with an epoch. We tried that on paper, as the high bits of `seq`: the new feed reads checkpoint 10, the old one writes 11, and the new one's
 higher `seq` then succeeds with checkpoint 10, so that an old transaction is replayed over a newer state. Using exactly the next `seq` is a compare-and-set,
-and needs nothing of the server [until a log is put back](bug-20-feed-through-a-restore.md). An advisory lock keeps a second feed from dropping the first one's slot.
+and needs nothing of the server [until a log is put back](bugs/bug-20-feed-through-a-restore.md). An advisory lock keeps a second feed from dropping the first one's slot.
 
 At first a feed took the producer over as it started, and only then connected to Postgres. So one with a mistyped password fenced the healthy feed, and exited too.
 Now it takes the producer only once it has the lock, which also makes a second feed a standby.
@@ -42,7 +42,7 @@ Now it takes the producer only once it has the lock, which also makes a second f
 - The slot is never confirmed beyond the durable checkpoint. One comparison then finds a slot that was lost, made anew, or left ahead by a restore.
 - The relation's key must be the table's. Without one, deleting one of two equal rows would delete both from a set.
 - Any change of a table's columns stops the feed, even of one that is not fed. The stream does not show a column that was dropped and added again, or a table that was
-  replaced, so the catalog is also read every 10 s, and the checkpoint has a checksum of it. A rewrite that keeps the type (`ALTER … TYPE int USING x + 1`) was not noticed [at first](bug-24-rewrites-and-labels.md).
+  replaced, so the catalog is also read every 10 s, and the checkpoint has a checksum of it. A rewrite that keeps the type (`ALTER … TYPE int USING x + 1`) was not noticed [at first](bugs/bug-24-rewrites-and-labels.md).
 - Transactions that commit while a write is in flight become one transaction of the source, their net effect. So every position has an LSN of its own,
   which a batch, with one checkpoint for all, would not give.
 - `pg_walstream` gives the connection and the parser. Its event stream, with its own retries and feedback, is not used, as the order of feedback is what keeps us exact.

@@ -7,10 +7,10 @@ its nodes by that, and the log servers founded a cluster if all were blank. Twel
 
 | bugs | what was guessed |
 |---|---|
-| [167](bug-167-replaced-first-hosts-found-a-second-cluster.md), [177](bug-177-one-old-and-two-new-disks.md), [179](bug-179-host-replaced-by-restore.md), [249](bug-249-an-empty-host-joined-two-leftovers.md) | that silence means a first start. A second cluster confirmed writes |
-| [148](bug-148-version-0-is-not-stored.md), [197](bug-197-a-replaced-host-takes-its-file-for-version-0.md), [214](bug-214-replaced-host-records-its-guess-at-version-0.md), [242](bug-242-a-replacement-had-no-files.md) | that today's file and flags give version 0 |
-| [200](bug-200-a-replaced-host-cannot-go-back.md), [245](bug-245-a-joined-host-keeps-an-old-retention.md) | the format, and the retention |
-| [248](bug-248-an-old-disk-whose-host-has-another-log-server.md), [250](bug-250-an-old-disk-takes-itself-for-a-put-back.md) | from wall clocks, whether a host was behind or had been put back |
+| [167](bugs/bug-167-replaced-first-hosts-found-a-second-cluster.md), [177](bugs/bug-177-one-old-and-two-new-disks.md), [179](bugs/bug-179-host-replaced-by-restore.md), [249](bugs/bug-249-an-empty-host-joined-two-leftovers.md) | that silence means a first start. A second cluster confirmed writes |
+| [148](bugs/bug-148-version-0-is-not-stored.md), [197](bugs/bug-197-a-replaced-host-takes-its-file-for-version-0.md), [214](bugs/bug-214-replaced-host-records-its-guess-at-version-0.md), [242](bugs/bug-242-a-replacement-had-no-files.md) | that today's file and flags give version 0 |
+| [200](bugs/bug-200-a-replaced-host-cannot-go-back.md), [245](bugs/bug-245-a-joined-host-keeps-an-old-retention.md) | the format, and the retention |
+| [248](bugs/bug-248-an-old-disk-whose-host-has-another-log-server.md), [250](bugs/bug-250-an-old-disk-takes-itself-for-a-put-back.md) | from wall clocks, whether a host was behind or had been put back |
 
 Each fix added a rule and left a case. None of that code ran in the simulation, whose hosts were handed version 0.
 
@@ -57,7 +57,7 @@ the catalog is judged on the link: by the cluster's id, by whether it follows fr
 - That an offer which is no later than the last one shows another history. It does only if the last one was the host's own.
 - That a host which has a catalog may start at once. Three hosts that went back by snapshots to before a drain confirmed a position again, though the host that had taken the log server ran on and called them: its
   server has the highest id, and dials nobody. A log host now listens for half a second. At first only the registry's hosts called, and no drained host was called, so the same held for a source's server.
-  Now the host of any moved log server tells all, and [the roll call takes its word](bug-261-a-moved-server-is-no-witness.md). A dial by the moved server would only have raced the roll call.
+  Now the host of any moved log server tells all, and [the roll call takes its word](bugs/bug-261-a-moved-server-is-no-witness.md). A dial by the moved server would only have raced the roll call.
 
 ## Found on the way
 

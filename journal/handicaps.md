@@ -23,7 +23,7 @@ Each case outside the slow tier ran once under each, on 0.7.0, about 40 at a tim
 
 Two faults of the product showed, and are not fixed here.
 
-- **Bug 615.** An evaluator removes a deleted query at once, and not at the deletion's cut. A copy that is behind then judges earlier cuts without it. Texts that were free are charged, and it ends for good a query that its twin has passed. [It has been fixed since](bug-615-a-deletion-changed-an-earlier-verdict.md).
+- **Bug 615.** An evaluator removes a deleted query at once, and not at the deletion's cut. A copy that is behind then judges earlier cuts without it. Texts that were free are charged, and it ends for good a query that its twin has passed. [It has been fixed since](bugs/bug-615-a-deletion-changed-an-earlier-verdict.md).
 - In the test in which two followers cannot reach each other, no cut came for 60 s under `new-leader`. That was seen once, and [the test's filter](breaking-the-fixes-of-0.8.md#the-later-fixes) can do that.
 
 The standby's reader that once ended silently under random pauses did not do so in 58 further runs, with pauses and changing leaders. Its loop can end only by an exception or a signal. A guess: the reader before it gives up its

@@ -46,7 +46,7 @@ about waiting. The first design put the roll call into each log's recovery. That
 | guess | what showed it wrong | what is done instead |
 |---|---|---|
 | A source's streams say which cuts its server knew. | A test took the cut log back by ten seconds and restarted all. It went on, and used cut 4 again. | Each such server saves the number of its latest cut every second. |
-| That closes the gap. | 3 of 400 simulated runs took the cut log back by less than that second. | A set must also have gone beyond every branch that a peer knows it to have taken. That finds any snapshot from before its last start. The second remained for snapshots of a running set, and the simulation waited it out, until [bug 331](bug-331-snapshots-from-the-last-second.md). |
+| That closes the gap. | 3 of 400 simulated runs took the cut log back by less than that second. | A set must also have gone beyond every branch that a peer knows it to have taken. That finds any snapshot from before its last start. The second remained for snapshots of a running set, and the simulation waited it out, until [bug 331](bugs/bug-331-snapshots-from-the-last-second.md). |
 | What is committed after a branch has a later term. | 3 of 960 runs waited for ever after two restarts. The third server had stayed the leader, in its term. | That check compares indexes. |
 | Each set may check only its own logs. | The cut log took cuts for the second until a source's servers told of their loss. | The cut log's servers check all sets, and go on first. |
 | An empty folder can judge by the branches that it hears. | It may hear the two hosts of the undone history first, as they dial ten times a second. | A server that has been turned away, by a history without its move, says so until it restarts. No empty folder joins it. |

@@ -19,7 +19,7 @@ It is one commit because a topic's history, replayed cut by cut, would raise ala
 **Kafka's transactions are not kept whole.** A consumer is told which records are committed, but not which belong together, nor when it has all the partitions of
 a transaction. Committing only when every partition is at its end was considered. It is not exact either, as the markers reach the partitions at different times, and under load it never commits.
 
-Both of these were later overturned: see [bug 28](bug-28-half-a-kafka-transaction.md).
+Both of these were later overturned: see [bug 28](bugs/bug-28-half-a-kafka-transaction.md).
 
 **What the tests found.**
 

@@ -6,7 +6,7 @@
 **`joining::finish` has no timeout.** It waits while the cut log or the registry has no leader, says so, and ends on a signal. The leader records a join before any other change of the catalog, so no node is placed on such a host, and no start waits for it.
 An exit would only be followed by the same wait.
 
-**"Copies from before 0.6.0" in the known limits may hide a rest of [bug 256](bug-256-copies-from-before-an-upgrade.md).** The clause is about all hosts that knew of a write. A mate that has run shows such copies to be outdated, and so do a host's cuts:
+**"Copies from before 0.6.0" in the known limits may hide a rest of [bug 256](bugs/bug-256-copies-from-before-an-upgrade.md).** The clause is about all hosts that knew of a write. A mate that has run shows such copies to be outdated, and so do a host's cuts:
 `tests/system/history/test_copies_from_before_an_upgrade.py` puts back all log folders of formats 5, 7 and 9, and the servers wait.
 Its first form failed once in about 60 runs of one fixture, and the logs were not kept. It did not wait until the host had noted a cut after the upgrade, which is the likely cause, and now does.
 

@@ -1,8 +1,8 @@
 # Connecting to Postgres with libpq
 
 **The problem.** The manual promised "either of libpq's forms". The feed had two drivers, `pg_walstream` for replication and `tokio-postgres` for `COPY`, and a parser of its own that copied the first one's quirks for the second.
-Client certificates were dropped in silence, a list of hosts and a backslash were misread, and one error printed the end of a password. Bugs [146](bug-146-options-of-a-connection-string.md) and
-[185](bug-185-pgsslrootcert-is-ignored.md) had been mended six times between them, each time by refusing one more thing that psql does.
+Client certificates were dropped in silence, a list of hosts and a backslash were misread, and one error printed the end of a password. Bugs [146](bugs/bug-146-options-of-a-connection-string.md) and
+[185](bugs/bug-185-pgsslrootcert-is-ignored.md) had been mended six times between them, each time by refusing one more thing that psql does.
 
 | option | why not, or why |
 |---|---|

@@ -21,7 +21,7 @@ watch's in the role. A reader fell back on the acknowledged cursor as soon as it
 
 - **`Versions` never forgets a tenant.** Its count must stay, or a request that was given up at version 0 would be current again. It keeps at most 4,096 hashes for each, and only whoever issues tokens can make tenants.
 - **The clients ignore `cursor_gone` for an acknowledgement.** All three do, on purpose: a slow reader's later cursors can be acknowledged. They take the lease as renewed, which is now true of every such refusal. It was not for a cursor that failed its MAC.
-- **A diff that is held beyond the retention** is settled with [bug 323](bug-323-a-released-diff-was-held-again.md).
+- **A diff that is held beyond the retention** is settled with [bug 323](bugs/bug-323-a-released-diff-was-held-again.md).
 
 ## A failure that is not explained
 

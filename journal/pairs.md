@@ -1,6 +1,6 @@
 # Pairs: two replicas go on through their own restarts
 
-Pairs were in 0.6.0 alone. They were removed for bugs [294](bug-294-a-pair-that-has-gone-back.md) and [320](bug-320-a-sound-majority-waits-for-a-pair.md), with their model and their tests.
+Pairs were in 0.6.0 alone. They were removed for bugs [294](bugs/bug-294-a-pair-that-has-gone-back.md) and [320](bugs/bug-320-a-sound-majority-waits-for-a-pair.md), with their model and their tests.
 
 ## Why they were removed
 

@@ -40,6 +40,6 @@ and the run was inconclusive. The audit now starts after those tests. It passed 
 ## Seeds
 The simulation had one generator, so one more message changed all later faults. Now each link, machine and role has its own, and so has the test. A new message still moves its receiver's steps, so timing shifts, but the faults that are drawn do not.
 
-Rather than guess which tests rest on a schedule, `CUTWATER_SCHEDULE` changes it. The tests of stories were run under six. One failed, and that was [a bug](bug-253-a-hung-disk-spoils-elections.md). The four `known_issue_…` stories, which had been suspected,
+Rather than guess which tests rest on a schedule, `CUTWATER_SCHEDULE` changes it. The tests of stories were run under six. One failed, and that was [a bug](bugs/bug-253-a-hung-disk-spoils-elections.md). The four `known_issue_…` stories, which had been suspected,
 failed as they should under each of 30, with small buffers too, and were left alone. The two tests that named one seed each passed with their fixes taken out. That of bug 246 is now a story; bug 244 keeps only the test of its rule.
 The test of explanations asked for 4,000 rows of 128 seeds. It now goes on to further seeds until it has them.

@@ -1,7 +1,7 @@
 # Permits for heavy cuts
 
 **The problem.** No gap may begin at a cut that has been served, and a silent copy may have served any. So the other copy replayed a failed cut with a margin, to show that nobody could have finished it.
-A tenant's turn is a matter of time and has no such margin, so the replay had no turns, and took minutes ([bug 334](bug-334-bystanders-are-stopped.md)). The margin of memory took a process beyond twice its `memory` ([bug 370](bug-370-a-lone-copy-takes-too-much-memory.md)).
+A tenant's turn is a matter of time and has no such margin, so the replay had no turns, and took minutes ([bug 334](bugs/bug-334-bystanders-are-stopped.md)). The margin of memory took a process beyond twice its `memory` ([bug 370](bugs/bug-370-a-lone-copy-takes-too-much-memory.md)).
 
 | option | why not, or why |
 |---|---|

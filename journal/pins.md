@@ -24,7 +24,7 @@ It tracks only which answers can be had. Of 300 seeds:
 
 So two things that the plan would have deleted are what keeps two promises, and they stay:
 
-- **A slow tenant's rows.** If the floor is to pass a cut whose answers nobody can give yet, something of that cut must be kept, and only the inputs are at hand. See [bug 132](bug-132-a-slow-tenant-loses-its-cursor.md).
+- **A slow tenant's rows.** If the floor is to pass a cut whose answers nobody can give yet, something of that cut must be kept, and only the inputs are at hand. See [bug 132](bugs/bug-132-a-slow-tenant-loses-its-cursor.md).
 - **The floor's holds.** A subscriber that catches up gets ids that are a retention old, and each must last for another. That is a pin on every cut of a range. To archive it is to copy a retention of diffs into the registry.
 
 A base on disk was not built or timed. It would write each answer when its query is registered, and again as the floor rises, for the sake of reads that are rare. Option 2 adds nothing to a diff's way.
@@ -33,13 +33,13 @@ A base on disk was not built or timed. It would write each answer when its query
 - **One archiver** (`query/src/archiver.rs`). A pin is an ack or a wait. It is due when a seal passes it, or when the quota is about to take its diffs. Its answer is read from its tenant or recomputed.
 - **One number for the floor.** Each evaluator reports an `upper`. The registry no longer says whether a seal has settled, and an evaluator that stops waiting for a slow tenant asks nobody.
 - **Waits are archived at the seal,** and no longer as the gap begins. A failure thus costs the registry nothing for a retention. That removed the lifetimes of gap answers, the rule for two copies that drop each other's
-  (bug 244), and most of the rule for lack of room (bug 252). The price: if both copies lose their disks in that retention, and the tenant then takes over `tenant_lag` to rebuild, it skips the gap like any other cuts. That was [bug 580](bug-580-a-wait-was-archived-too-late.md), and a wait is now also archived while its gap is open.
+  (bug 244), and most of the rule for lack of room (bug 252). The price: if both copies lose their disks in that retention, and the tenant then takes over `tenant_lag` to rebuild, it skips the gap like any other cuts. That was [bug 580](bugs/bug-580-a-wait-was-archived-too-late.md), and a wait is now also archived while its gap is open.
 - **No seals of single queries.** A quota waits for the pins that it finds, and a later one is recomputed.
 - **One read** (`subscribe/watch/change.rs`). Every event but a plain diff is a combination of diffs and answers, which was the partial watch's own code. Either end may be in the history, archived or recomputed.
   So a released diff, the first event of a span and a failed query's last answer need no code of their own. The requests `Sum` and `Change` are gone.
 - **The crate `history`,** which knows no engine.
 
-That ended [323](bug-323-a-released-diff-was-held-again.md) and [549](bug-549-a-trimmed-partial-cursor.md), as any cut from the floor on can now be recomputed for any reader.
+That ended [323](bugs/bug-323-a-released-diff-was-held-again.md) and [549](bugs/bug-549-a-trimmed-partial-cursor.md), as any cut from the floor on can now be recomputed for any reader.
 
 The registry hardly shrinks. An old entry must keep its effect, since a query's id is the position of its entry. So postponements and queries' seals are still applied, in `registry/src/earlier.rs`, and nothing writes them.
 What formats 3 to 11 have stored needs no conversion: an evaluator sees an acknowledged cursor with or without its answer, and an answer at a wait.

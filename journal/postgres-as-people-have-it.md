@@ -37,7 +37,7 @@ Old checkpoints are compared in the old way once. Where their rows may be wrong 
 No message names the rows that `ATTACH`, `DETACH`, `DROP` or `TRUNCATE` of a partition move. The fingerprint therefore has the tree and each partition's file, and any change costs a snapshot. So does a new, empty partition:
 the catalog does not tell it from a table that was filled and attached in one transaction.
 
-`COPY (SELECT … FROM parent)` would need no right on the partitions, but it plans, and so [runs the owner's functions](bug-126-index-functions-run-as-the-feed.md). Each partition is copied by itself.
+`COPY (SELECT … FROM parent)` would need no right on the partitions, but it plans, and so [runs the owner's functions](bugs/bug-126-index-functions-run-as-the-feed.md). Each partition is copied by itself.
 
 ## A large value that an update leaves out
 

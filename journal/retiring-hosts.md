@@ -1,7 +1,7 @@
 # Dead hosts retire
 
 **The problem.** A start of two log servers waited for every host that was not drained, and gateways never left a dead one. So one dead host and a later restart stopped the cluster until a person came.
-Of 1,000 hosts, nearly every restart of all would meet that. The fix of [bug 431](bug-431-a-witness-that-has-told-nobody.md) had just made the same true of each source.
+Of 1,000 hosts, nearly every restart of all would meet that. The fix of [bug 431](bugs/bug-431-a-witness-that-has-told-nobody.md) had just made the same true of each source.
 
 ## The rules
 
@@ -37,14 +37,14 @@ Beside an empty third they would have brought theirs back. A sealed third is of 
 ## What is given up
 
 Rules 3 and 5 rest on folders that may have gone back. Let the cut log's disks be reverted to snapshots that keep their seals, and with them every host that has a log server or a gateway by the reverted catalog. If the only host that knows better is down, and is retired
-in that catalog or a bystander, the cluster now goes on where 0.7.0 waited. It [reports the loss](bug-356-a-witness-that-no-folder-names.md) when that host returns. No rule can tell that from a blackout after which the host stays off.
+in that catalog or a bystander, the cluster now goes on where 0.7.0 waited. It [reports the loss](bugs/bug-356-a-witness-that-no-folder-names.md) when that host returns. No rule can tell that from a blackout after which the host stays off.
 
 ## What still needs a person
 
 - A blackout after which a host with a log server or a gateway stays off, or over half of the bystanders. If a disk of the cut log is replaced then, retired hosts must be drained beforehand, or waived.
 - A reboot beside a dead log host, before its server has moved. On three hosts it never moves.
 - The loss of two hosts of one log within twice `--move-after`. A shorter wait would move a log server at each reboot.
-- [Bug 150](bug-150-a-drain-beside-a-hung-disk.md). A newcomer has no predecessor on its machine, so a [note](resuming-by-a-note.md) does not help it.
+- [Bug 150](bugs/bug-150-a-drain-beside-a-hung-disk.md). A newcomer has no predecessor on its machine, so a [note](resuming-by-a-note.md) does not help it.
 
 ## A standby that is read, and a gateway that is cut off
 

@@ -13,11 +13,11 @@ For one that is already running, these were weighed:
 
 | how it learns that it is behind | outcome |
 |---|---|
-| the answers to its pings name the latest revocation, and it stops after 2 s without that | built first, and wrong. One that is cut off hears no answer ([300](bug-300-revoked-behind-a-partition.md)), and one that returns begins its 2 s only then ([301](bug-301-revoked-during-a-pause.md)) |
+| the answers to its pings name the latest revocation, and it stops after 2 s without that | built first, and wrong. One that is cut off hears no answer ([300](bugs/bug-300-revoked-behind-a-partition.md)), and one that returns begins its 2 s only then ([301](bugs/bug-301-revoked-during-a-pause.md)) |
 | `revoke` waits for every gateway, or fails | no token could be revoked while a host is down, and a gateway that has been moved away is in no list |
 | a lease from the registry, for every request | safe, but all writes would stop with the registry |
 | a lease from most servers of any set, by their own catalogs | keeps the writes, but trusts each host's copy of the catalog, which may be old or unsaved |
-| a lease from the registry, and a fence in each source's log | built second, and [replaced](#at-a-cut). Both are ordered by Raft, and [296](bug-296-alone-at-an-old-gateway.md) needs the fence anyway |
+| a lease from the registry, and a fence in each source's log | built second, and [replaced](#at-a-cut). Both are ordered by Raft, and [296](bugs/bug-296-alone-at-an-old-gateway.md) needs the fence anyway |
 
 The lease lasts 5 s from the question, which outlasts an election and the 3 s for which a gateway does without cuts. It asks for the version of the latest revocation or revision, and not for the latest catalog:
 otherwise a hung supervisor would stop its gateway at the next move of any node. The HTTP threads compare it with the clocks themselves. A check in the role alone had once missed all that they answer from the catalog.
@@ -33,7 +33,7 @@ The code is `token_expired` and no new one: all clients, those of 0.5.0 too, alr
 
 ## At a cut
 
-The lease rested on three clocks, and bred bugs [349](bug-349-a-token-from-a-clock-that-is-ahead.md), [358](bug-358-frozen-with-its-clocks.md), 491, 492, 525 and [528](bug-528-a-queued-cut-makes-tokens-early.md). It is gone.
+The lease rested on three clocks, and bred bugs [349](bugs/bug-349-a-token-from-a-clock-that-is-ahead.md), [358](bugs/bug-358-frozen-with-its-clocks.md), 491, 492, 525 and [528](bugs/bug-528-a-queued-cut-makes-tokens-early.md). It is gone.
 A frozen gateway cannot know that it is behind. But all that is newer than the revocation must come to it in a message, and every change must leave it in one. So the messages carry the check, and no round trip is added to a write or a diff.
 
 | way | rule |

@@ -2,8 +2,8 @@
 
 ## The problem
 
-The sink wrote each row as it came, by a `COPY` into its table. An event lists inserts first, so a primary key refused a changed row ([bug 315](bug-315-primary-key-stops-a-sink.md)).
-And a slow trigger kept Postgres from reading, which looked like a dead host ([bug 316](bug-316-slow-target-cut-off.md)).
+The sink wrote each row as it came, by a `COPY` into its table. An event lists inserts first, so a primary key refused a changed row ([bug 315](bugs/bug-315-primary-key-stops-a-sink.md)).
+And a slow trigger kept Postgres from reading, which looked like a dead host ([bug 316](bugs/bug-316-slow-target-cut-off.md)).
 
 ## The options
 

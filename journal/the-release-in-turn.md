@@ -12,7 +12,7 @@ Each run was only recorded, and was judged when no other was being timed:
 
 ## Both storms
 
-dcdf73f5 (0.5.0) took turns with 039b1428, less the fix of [bug 289](bug-289-a-stale-answer-is-shared.md). A turn was the reference (`tessellate`) for 24 s and then `ledger` for 16 s, both with `--storm`.
+dcdf73f5 (0.5.0) took turns with 039b1428, less the fix of [bug 289](bugs/bug-289-a-stale-answer-is-shared.md). A turn was the reference (`tessellate`) for 24 s and then `ledger` for 16 s, both with `--storm`.
 Their seeds were 91401 to 91403, and 91411 to 91413. Times are in ms.
 
 | | reference: 0.5.0 | new | `ledger`: 0.5.0 | new |

@@ -38,11 +38,11 @@ Every split, join and stripped prefix in the crates and the clients was listed. 
 
 | where | what | verdict, by reading |
 |---|---|---|
-| a log server's folder | `source-names.new` beside `source-NAME.…` | [Bug 387](bug-387-a-source-called-names-was-not-parked.md). `source-names` and `source-relations` have no dot. |
+| a log server's folder | `source-names.new` beside `source-NAME.…` | [Bug 387](bugs/bug-387-a-source-called-names-was-not-parked.md). `source-names` and `source-relations` have no dot. |
 | histories, `at_least`, files of logs, `SOURCE.RELATION` | `,` `:` `.` `-` | A source's name has only `a-z`, digits and `_`. |
 | a token's subject | `tenant:NAME` | Split at the first colon. An empty name, which is the operator's, is refused. |
 | relations that planning adds | `NAME#purpose` | No text can name one. |
 | a query's version | id 0 for none | An id is a position in the registry. |
 | the sink's staged symbols | U+FFFF and `0` for a NUL | U+FFFF itself is doubled. |
-| the sink's tenant | U+FFFD for a NUL | Two tenants whose names differed only so passed for one: [bug 475](bug-475-two-tenants-are-one-to-the-sink.md). |
+| the sink's tenant | U+FFFD for a NUL | Two tenants whose names differed only so passed for one: [bug 475](bugs/bug-475-two-tenants-are-one-to-the-sink.md). |
 | `Cut(u64::MAX)`, `TenantId(u64::MAX)`, a part of `u32::MAX` | no limit, everyone, a cut's end | No user chooses those numbers. |

@@ -1,6 +1,6 @@
 # The thresholds of storage
 
-[Bug 292](bug-292-a-checkpoint-left-a-full-segment-open.md) lay at a limit that no test reached. So the constants, narrowing casts and wrapping sums of `rows`, `store`, `stream`, `log` and `runtime` were listed by a search.
+[Bug 292](bugs/bug-292-a-checkpoint-left-a-full-segment-open.md) lay at a limit that no test reached. So the constants, narrowing casts and wrapping sums of `rows`, `store`, `stream`, `log` and `runtime` were listed by a search.
 *Read* means judged from the code alone. *Cramped* means that the simulation shrinks it.
 
 ## Changed, or newly tested
@@ -37,4 +37,4 @@
 | `runtime` | segments, pages of a queue | cramped |
 | `runtime/record.rs` | a length in 32 bits | asserted |
 
-It also found [bug 457](bug-457-many-small-deletes-by-key.md).
+It also found [bug 457](bugs/bug-457-many-small-deletes-by-key.md).

@@ -27,7 +27,7 @@ PAGES = [
     for pattern in (
         "*.md",
         "docs/*.md",
-        "journal/README.md",
+        "journal/**/README.md",
         "bench/**/*.md",
         "tests/*.md",
         "tests/*/*.md",

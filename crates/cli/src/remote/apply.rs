@@ -60,7 +60,7 @@ struct Terms {
     #[arg(long)]
     break_queries: bool,
     // Lets facts go; there is no gain to measure. Off, as a slip in a file would otherwise empty tenants' answers. Give it
-    // once `--preview` has named only relations that may go. See journal/bug-557-an-apply-dropped-facts.md.
+    // once `--preview` has named only relations that may go. See journal/bugs/bug-557-an-apply-dropped-facts.md.
     /// Remove or rename sources and relations although they have rows
     #[arg(long)]
     drop_facts: bool,

@@ -60,7 +60,7 @@ struct Kafka {
     config: Option<PathBuf>,
     // Keeps a feed moving under transactions that always overlap; the gain was not measured. Off, as a diff may then
     // show half a transaction. Turn it on only if no subscriber relies on them. See
-    // journal/bug-28-half-a-kafka-transaction.md.
+    // journal/bugs/bug-28-half-a-kafka-transaction.md.
     /// Let subscribers see part of a Kafka transaction, instead of waiting for as long as transactions overlap
     #[arg(long)]
     split_transactions: bool,

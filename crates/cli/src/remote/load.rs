@@ -26,7 +26,7 @@ pub struct Load {
     from: Option<String>,
     // Deletes what the file lacks, in the same change; the gain was not measured. Off, as it deletes rows, and holds
     // the source until it is done. Give it when the file is the whole relation. See
-    // journal/bug-36-two-replacements-mix-their-files.md.
+    // journal/bugs/bug-36-two-replacements-mix-their-files.md.
     /// Make each file's relation equal to it. However large the files are, subscribers see one change
     #[arg(long, requires = "rows")]
     replace: bool,

@@ -1,5 +1,8 @@
 //! Looks up a topic's id, which the crate `rdkafka` has no call for, and its configuration, where that crate hides errors.
-#![expect(unsafe_code, reason = "there is no safe way to a topic's id; see journal/bug-29-kafka-topic-made-anew.md")]
+#![expect(
+    unsafe_code,
+    reason = "there is no safe way to a topic's id; see journal/bugs/bug-29-kafka-topic-made-anew.md"
+)]
 
 use std::{
     collections::BTreeMap,

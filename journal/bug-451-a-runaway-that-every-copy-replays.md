@@ -1,23 +1,0 @@
-# Bug 451: a runaway that every copy replays has no turn
-
-**Found by** reading, beside [bug 448](bug-448-a-restarted-copy-follows-a-runaway.md).
-
-**How it showed.** A tenant writes a runaway, and all copies of the program restart before its gap is logged. The other tenants wait until the replay has exceeded the program's limit of work. No answer is wrong.
-
-**The cause.** A replay has no turns, as its cuts may have been served.
-
-**The fix.** A heavy cut beyond the worker's last [permit](permits.md) has not been served, so tenants have turns in a replay from there on. The copy goes by its first notice, as later permits are those of live copies.
-For that the permits had to be complete, in two places:
-
-- The cuts before format 11 have none, and now all count as permitted.
-- A process asked for none while no view made turns useful, though a later one might have turns. It now always asks.
-
-Such a turn has twice the usual work. A gap at a served cut would void cursors, and this way two evaluations must differ by a factor of four for that.
-
-**The cost.** A program that keeps tenants apart waits for the permits of its heavy cuts, even if no view gains by its turns.
-
-**What is left.** A runaway that was written under 0.6.0, and is first met after the upgrade, has no turn. Nor has one that a load meets first, as [before](bug-334-bystanders-are-stopped.md).
-
-**A lead.** Before the fix of bug 448, the cramped seed 21 with `--tenants` spent over 25 minutes in one evaluation, and was stopped. A worker that was far behind had just taken a tenant back. It may have been a load without turns, which the simulation cannot interrupt. That was not established, and the seed has since shifted.
-
-**The tests.** `tests/system/programs/test_a_runaway_that_every_copy_replays_has_a_turn.py` was seen to fail with 350a23fa, with one copy and with two. Its last test upgrades a cluster in which 0.6.0 has served a long cut.
