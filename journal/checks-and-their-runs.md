@@ -12,7 +12,7 @@ list was drawn from the interface (`docs/interface.md`), the README and these do
 |---|---|---|
 | **trial** | [`tests/cluster/promises`](../crates/cli/tests/cluster/promises/mod.rs). Real processes, with a retention of 2 s. 28 clients record all that they send and get, and *every* event and answer is held to a model written by hand. | Two at once, on one node, on all copies of one, or on all derived nodes: pause, kill, and an empty, old, damaged or full disk. All nodes killed together. Overlapping pauses of 100 to 500 ms. A log left with one replica that may count. `trust-disk`. |
 | **large trial** | The same clients and judge, while one tenant's rows come in [1,200 or 4,000 copies](../crates/cli/tests/cluster/promises/lanes.rs). Writes have 2.5 or 8 MB, with a producer and without. Cuts go through a diamond with recursion, negation and aggregates. | Aimed at the middle of a write or a cut, at each hop from log to gateway: the sender is paused, killed, wiped or damaged, and often a receiver too. In the long form, then those of the trial but for full disks. |
-| **simulation** | [The real roles in one thread](../docs/simulation.md), against the reference evaluator. | Those, and: partitions, late and broken links, clock jumps, loss of power with torn writes, a failed fsync. |
+| **simulation** | [The real roles in one thread](../crates/sim/README.md), against the reference evaluator. | Those, and: partitions, late and broken links, clock jumps, loss of power with torn writes, a failed fsync. |
 | **audit** | `tests/audit`: the reference workload against real processes, judged by clingo at some of the cuts. Its **probe** tries the interface on a healthy cluster. | One at a time: kill, pause, a lagging arm, empty, old and corrupt disks, partitions both ways and one way. |
 | **power** | [Separate machines](many-machines.md) under load. | Real loss of power. |
 

@@ -29,6 +29,7 @@ PAGES = [
         "docs/*.md",
         "journal/**/README.md",
         "bench/**/*.md",
+        "crates/**/README.md",
         "tests/*.md",
         "tests/*/*.md",
         "clients/*/*.md",
