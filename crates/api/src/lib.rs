@@ -9,6 +9,7 @@ pub mod history;
 mod hosts;
 mod inside;
 mod meta;
+pub mod notation;
 pub mod programs;
 mod queries;
 mod read;
@@ -25,8 +26,8 @@ pub use hosts::{Join, Membership, Revocation, Scale, Shards};
 pub use inside::{Explanation, ListedCut, RelationRows, Step, StepKind, TenantQuery, Why};
 pub use meta::Meta;
 pub use queries::{
-    Acknowledgement, Answer, Behind, Cause, Change, CutInfo, Event, EventKind, NameVersion, Query, QueryWarnings,
-    Waiting,
+    Acknowledgement, Answer, Behind, Cause, Change, CutInfo, Event, EventKind, NameVersion, Query, QueryDetails,
+    QueryWarnings, Waiting,
 };
 pub use read::{Page, Read};
 pub use revisions::{

@@ -28,6 +28,9 @@ pub struct Gateway {
 /// The cluster.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
+    /// What the other members say is amiss, in sentences, with the worst first.
+    #[serde(default)]
+    pub problems: Vec<ClusterProblem>,
     /// Why the log servers change nothing, and the ways on, if history has gone back or may have. Otherwise this is left out.
     /// If no cuts are taken meanwhile, the cut and the floor are 0, and every node is `silent`.
     /// If the gateway cannot tell whether the token has been revoked, all other members are empty.
@@ -91,6 +94,38 @@ pub struct Status {
     pub programs: Vec<Program>,
     /// Every view.
     pub views: Vec<ViewStatus>,
+}
+
+/// Something that is amiss.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ClusterProblem {
+    /// How bad it is.
+    pub severity: Severity,
+    /// What it is, for people.
+    pub text: String,
+    /// The source that it is about, if any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<String>,
+    /// The program that it is about, if any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub program: Option<String>,
+    /// The shard whose queries it holds back, if any, as in `nodes`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shard: Option<String>,
+}
+
+/// How bad a problem is, from the worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    /// The operator must act: the cluster waits for that, or writes may have been lost.
+    Critical,
+    /// Some writes or answers are held back.
+    Error,
+    /// Something does not keep up, but nobody waits for it.
+    Warning,
+    /// All keeps up, but the placement has a weakness or is changing.
+    Notice,
 }
 
 /// An archive, as its archiver has last described it.

@@ -5,6 +5,8 @@
 //! A bare `_` is refused, since it reads as a wildcard and a row has none.
 //! Whatever is shown can be read back.
 
+use cutwater_api::notation::escape_control;
+pub use cutwater_api::notation::show_value;
 use cutwater_client::{CutInfo, Positions, Row, show_positions};
 use serde::de::IgnoredAny;
 use serde_json::Value;
@@ -65,17 +67,6 @@ pub fn show_row(relation: &str, row: &Row) -> String {
     format!("{relation}({})", row.iter().map(show_value).collect::<Vec<_>>().join(", "))
 }
 
-/// Other people's symbols are shown too, so none gets to send control characters to a terminal.
-pub fn show_value(value: &Value) -> String {
-    let plain = |character: char| character.is_alphanumeric() || "_-./:@".contains(character);
-    match value.as_str() {
-        Some(text) if !matches!(text, "" | "_") && text.chars().all(plain) && text.parse::<i64>().is_err() => {
-            text.to_owned()
-        }
-        _ => value.to_string().chars().map(escape_control).collect(),
-    }
-}
-
 /// A transaction's `meta` after two spaces, or nothing.
 pub fn show_meta(meta: Option<&cutwater_client::Meta>) -> String {
     meta.map(|meta| format!("  {}", String::from_iter(meta.as_str().chars().map(escape_control)))).unwrap_or_default()
@@ -84,11 +75,6 @@ pub fn show_meta(meta: Option<&cutwater_client::Meta>) -> String {
 /// Rules on one line. They may be another's, too.
 pub fn show_text(text: &str) -> String {
     text.split_whitespace().collect::<Vec<_>>().join(" ").chars().map(escape_control).collect()
-}
-
-/// JSON leaves some control characters as they are, among them U+009B, which begins a terminal's commands.
-fn escape_control(character: char) -> String {
-    if character.is_control() { format!("\\u{:04x}", u32::from(character)) } else { character.into() }
 }
 
 pub fn parse_position(text: &str) -> Result<(String, u64), &'static str> {

@@ -10,6 +10,7 @@ mod inside;
 mod metrics;
 mod openapi;
 mod own_facts;
+mod problems;
 mod programs;
 mod queries;
 mod read;

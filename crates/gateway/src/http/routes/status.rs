@@ -29,6 +29,7 @@ use cutwater_topology::{Catalog, GapScope, Network, NodeKind, Output, ProgramId,
 use tokio::time::timeout;
 
 use super::{
+    problems::with_problems,
     queries::{describe_columns, describe_view},
     waiting::Waits,
 };
@@ -110,7 +111,7 @@ pub(super) async fn read_status(
             if status.nodes.iter().any(|it| it.role == "log" && matches!(it.health, Health::Loading | Health::Silent)) {
                 Waits::ask(&app).await?.add_to(&mut status, &catalog.layout);
             }
-            return Ok(Json(status));
+            return Ok(Json(with_problems(status)));
         }
         Err(refusal) => refusal,
     };
@@ -123,7 +124,7 @@ pub(super) async fn read_status(
         true => describe_cluster(&catalog, &log::Status::default()),
         false => Status { time: format_time(0), ..Status::default() },
     };
-    Ok(Json(Status { waiting, ..rest }))
+    Ok(Json(with_problems(Status { waiting, ..rest })))
 }
 
 /// The status, if the request's token is then known to be good; and whether it is. A deposed leader would give its status too.
@@ -195,6 +196,7 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
         ViewStatus { view: describe_view(network, view), inputs, pace }
     };
     Status {
+        problems: Vec::new(),
         waiting: Vec::new(),
         lost_history_on: status.hosts.iter().filter(|it| it.1.has_lost_history).map(|it| it.0.clone()).collect(),
         archives: super::archive::describe_archives(status),
