@@ -16,6 +16,18 @@ pub struct Query {
     pub text: String,
 }
 
+/// A registered query, and what its rules declare.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct QueryDetails {
+    /// Its name and its rules.
+    #[serde(flatten)]
+    pub query: Query,
+    /// Those of its answer, in order.
+    pub columns: Vec<crate::status::Column>,
+    /// Those for which a read gives arguments.
+    pub parameters: Vec<crate::status::Column>,
+}
+
 /// The present state of a query's name, on which a `PUT` or a `DELETE` can be made to depend.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NameVersion {

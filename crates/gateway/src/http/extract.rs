@@ -16,8 +16,9 @@ use axum::{
 };
 use cutwater_api::{EXPECTED_SUBJECT, ErrorCode, Subject, TokenError};
 use cutwater_topology::{Catalog, Shard};
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, de::DeserializeOwned};
 use tokio::sync::watch;
+use utoipa::IntoParams;
 
 use super::{
     AppState,
@@ -177,8 +178,32 @@ impl<S: Send + Sync> FromRequestParts<S> for Anonymous {
     }
 }
 
+/// The parameter by which the operator reads as a tenant. Only an operation that changes nothing may list it, and any other
+/// [refuses it](parameters::check).
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct AsTenant {
+    /// For the operator: the tenant whose queries and rows are meant, in place of its own.
+    tenant: Option<String>,
+}
+
+impl AsTenant {
+    /// Whose queries a request is about, given whose its sender's are.
+    pub(crate) fn or(self, own: String) -> Result<String, Refusal> {
+        match self.tenant {
+            None => Ok(own),
+            Some(name) if format!("tenant:{name}").parse::<Subject>().is_err() => {
+                Err(Refusal::new(ErrorCode::BadRequest, "`tenant` is no tenant's name"))
+            }
+            Some(name) if own == Shard::OPERATOR || own == name => Ok(name),
+            Some(_) => Err(Refusal::new(ErrorCode::Forbidden, "only the operator may name another `tenant`")),
+        }
+    }
+}
+
 /// A caller that may own queries: a tenant, or the operator, who then has a tenant's quotas.
 pub(crate) struct Owner {
+    /// The caller, or whom it [reads as](AsTenant). The token and the account are the caller's in either case.
     pub(crate) tenant: String,
     pub(crate) expiry: Expiry,
     pub(crate) account: Arc<Account>,
@@ -192,7 +217,13 @@ impl FromRequestParts<Arc<AppState>> for Owner {
             |subject| if subject == Subject::Operator { Subject::Tenant(Shard::OPERATOR.into()) } else { subject };
         let Caller { subject, expiry, account } = Caller::admit(parts, app, as_tenant).await?;
         match &subject {
-            Subject::Tenant(name) => Ok(Owner { tenant: name.to_string(), expiry, account }),
+            Subject::Tenant(name) if parts.uri.query().is_none() => {
+                Ok(Owner { tenant: name.to_string(), expiry, account })
+            }
+            Subject::Tenant(name) => {
+                let QueryString(named) = QueryString::<AsTenant>::from_request_parts(parts, app).await?;
+                Ok(Owner { tenant: named.or(name.to_string())?, expiry, account })
+            }
             _ => Err(Refusal::new(ErrorCode::Forbidden, "this needs a tenant's token, or the operator's").into()),
         }
     }

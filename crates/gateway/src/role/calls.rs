@@ -168,7 +168,7 @@ pub(crate) fn fenced() -> Refusal {
     Refusal::new(ErrorCode::Unavailable, log::Overload::Fenced.to_string())
 }
 
-pub(super) fn unknown_query(name: &str) -> Refusal {
+pub(crate) fn unknown_query(name: &str) -> Refusal {
     Refusal::new(ErrorCode::UnknownQuery, format!("there is no query `{name}`"))
 }
 

@@ -54,7 +54,7 @@ use self::{
     watches::Watches,
 };
 pub(crate) use self::{
-    calls::{fenced, leased, unknown_subscription},
+    calls::{fenced, leased, unknown_query, unknown_subscription},
     examinations::EXAMINER_LINKS,
     rounds::sources_of,
 };

@@ -58,6 +58,52 @@ fn the_operator_lists_the_cuts_that_answers_name() {
 }
 
 #[test]
+fn only_the_operator_reads_as_a_tenant_and_it_changes_nothing_so() {
+    call("tenant:seen", "PUT /v1/queries/seen", ITEMS);
+    write(json!({"insert": items("unseen", 7..8)}));
+    write(json!({"insert": items("seen", 0..2)}));
+    let ask = json!({"rules": ITEMS}).to_string();
+    let rows = [("GET /v1/queries/seen/answer", ""), ("POST /v1/queries/seen/read", "{}"), ("POST /v1/ask", &*ask)];
+    for (line, body) in rows {
+        assert_eq!(numbers(&call("operator", &format!("{line}?tenant=seen"), body).1["rows"]), [0, 1], "{line}");
+    }
+    let lists = ["GET /v1/queries", "GET /v1/queries/seen", "GET /v1/views", "GET /v1/subscriptions"];
+    for line in lists {
+        assert_eq!(call("operator", &format!("{line}?tenant=seen"), ""), call("tenant:seen", line, ""));
+    }
+    let mut events = Events::new(send("operator", "GET /v1/watch?queries=seen&tenant=seen", ""));
+    assert_eq!(numbers(&events.next().unwrap().1["changes"]["seen"]["insert"]), [0, 1]);
+
+    for (line, body) in rows.into_iter().chain(lists.map(|line| (line, ""))).chain([("GET /v1/watch", "")]) {
+        assert_eq!(refusal("tenant:unseen", &format!("{line}?tenant=seen"), body), "403 forbidden", "{line}");
+        // The operator's own queries are those of the tenant without a name.
+        assert_eq!(refusal("tenant:unseen", &format!("{line}?tenant="), body), "400 bad_request", "{line}");
+    }
+    for line in ["PUT /v1/queries/seen", "DELETE /v1/queries/seen", "POST /v1/acks", "GET /v1/subscriptions/s/events"] {
+        assert_eq!(refusal("operator", &format!("{line}?tenant=seen"), ""), "400 bad_request", "{line}");
+    }
+}
+
+#[test]
+fn one_query_is_described_whatever_names_are_beside_it() {
+    let rules = |name: &str| {
+        format!(".type Port <: number .param p: Port .decl q(s: symbol) .output q q(\"{name}\") :- p > 0.")
+    };
+    let names = ["-", "a", "a-", "azz", "b", "b-"];
+    for name in names {
+        assert_eq!(call("tenant:described", &format!("PUT /v1/queries/{name}"), &*rules(name)).0, 201);
+    }
+    let (columns, parameters) = (json!([{"name": "s", "type": "symbol"}]), json!([{"name": "p", "type": "number"}]));
+    for name in names {
+        let expected = json!({"name": name, "text": rules(name), "columns": columns, "parameters": parameters});
+        assert_eq!(call("tenant:described", &format!("GET /v1/queries/{name}"), ""), (200, expected));
+    }
+    for name in ["az", "c"] {
+        assert_eq!(refusal("tenant:described", &format!("GET /v1/queries/{name}"), ""), "404 unknown_query");
+    }
+}
+
+#[test]
 fn a_query_is_registered_read_watched_acknowledged_and_deleted() {
     let ann = |line: &str, body: &str| call("tenant:ann", line, body);
     assert_eq!([ann("PUT /v1/queries/q", ITEMS).0, ann("PUT /v1/queries/q", ITEMS).0], [201, 200]);
@@ -325,7 +371,7 @@ fn a_monitor_reads_the_status_and_the_metrics_and_nothing_else() {
 #[test]
 fn the_document_names_every_request_of_the_interface() {
     let operations = DOCUMENT["paths"].as_object().unwrap().values().map(|item| item.as_object().unwrap().len());
-    assert_eq!(operations.sum::<usize>(), 51);
+    assert_eq!(operations.sum::<usize>(), 52);
     assert_eq!(call("", "GET /readyz", ""), (200, "ready\n".into()));
 }
 

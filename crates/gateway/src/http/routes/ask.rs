@@ -15,7 +15,7 @@ use crate::{
     http::{
         AppState, decode,
         decode::BodyKind,
-        extract::{Caller, connection},
+        extract::{AsTenant, Caller, QueryString, connection},
         history,
         problem::HttpError,
     },
@@ -34,12 +34,13 @@ struct Transactions(#[serde(with = "serde_with::rust::maps_duplicate_key_is_erro
 /// With `rules`, it evaluates a query that is not registered, within its tenant's quotas. With `suppose`, it gives the operator the
 /// diff that each query would get from those transactions. Nothing is logged, and no diff waits for it.
 #[utoipa::path(
-    post, path = "/v1/ask", tag = "queries", request_body = inline(Ask<String>),
+    post, path = "/v1/ask", tag = "queries", params(AsTenant), request_body = inline(Ask<String>),
     responses((status = OK, description = "The query's rows, or what the transactions would do", body = inline(Asked<String>))),
 )]
 pub(super) async fn ask(
     State(app): State<Arc<AppState>>,
     Caller { subject, account, expiry, .. }: Caller,
+    QueryString(named): QueryString<AsTenant>,
     parts: Parts,
     body: Body,
 ) -> Result<Response, HttpError> {
@@ -48,6 +49,7 @@ pub(super) async fn ask(
         Subject::Tenant(name) => (name.to_string(), (account.read_small_body(body).await?, None)),
         _ => return Err(Refusal::new(ErrorCode::Forbidden, "this needs a tenant's token, or the operator's").into()),
     };
+    let asker = named.or(asker)?;
     connection(&parts).count_buffer(body.len())?;
     expiry.check()?;
     let seen = app.catalog();

@@ -43,7 +43,7 @@ fn api() -> OpenApiRouter<Arc<AppState>> {
         .routes(routes!(sources::read_producer))
         .routes(routes!(sources::list_relations))
         .routes(routes!(source_rows::read_rows))
-        .routes(routes!(queries::register_query, queries::delete_query))
+        .routes(routes!(queries::register_query, queries::describe_query, queries::delete_query))
         .routes(routes!(queries::read_version))
         .routes(routes!(queries::list_queries))
         .routes(routes!(queries::list_views))

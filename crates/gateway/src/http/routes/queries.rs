@@ -9,10 +9,12 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use cutwater_api::{
-    Acknowledgement, ErrorCode, NameVersion, Query, QueryWarnings,
+    Acknowledgement, ErrorCode, NameVersion, Query, QueryDetails, QueryWarnings,
     status::{Column, View},
 };
-use cutwater_datalog::{Diagnostic, Diagnostics, File, has_parameters, query_warnings, scan_warning};
+use cutwater_datalog::{
+    Diagnostic, Diagnostics, File, has_parameters, query_columns, query_parameters, query_warnings, scan_warning,
+};
 use cutwater_plan as plan;
 use cutwater_protocol::{QueryId, log::QueryVersion};
 use cutwater_topology::{Audience, Network, Shard};
@@ -26,9 +28,10 @@ use crate::{
     http::{
         AppState,
         encode::{PagedResponse, Step, put_json, put_text},
-        extract::{Owner, OwnerWithBody, PathParameter, QueryString, query_name, query_names},
+        extract::{AsTenant, Owner, OwnerWithBody, PathParameter, QueryString, query_name, query_names},
         problem::{HttpError, first_few, rule_error},
     },
+    role::unknown_query,
 };
 
 /// A query's text is written in parts of this size.
@@ -180,6 +183,39 @@ fn text(body: &[u8]) -> Result<String, Diagnostics> {
     })
 }
 
+/// Read a query's rules, columns and parameters
+#[utoipa::path(
+    get, path = "/v1/queries/{name}", tag = "queries",
+    params(("name" = String, Path, description = "The query's name"), AsTenant),
+    responses((status = OK, description = "The query as it is now", body = QueryDetails)),
+)]
+pub(super) async fn describe_query(
+    State(app): State<Arc<AppState>>,
+    Owner { tenant, account, expiry }: Owner,
+    PathParameter(name): PathParameter,
+) -> Result<Response, HttpError> {
+    let name = query_name(&name)?;
+    let first = Request::List { tenant, after: Some(just_before(&name)), bytes: 0 };
+    let found = match account.fetch(async move { app.role.call(first).await }).await {
+        Reply::Listed { queries, .. } => queries.into_iter().find(|(listed, _)| *listed == name),
+        other => return Err(other.into_refusal().into()),
+    };
+    let (name, text) = found.ok_or_else(|| unknown_query(&name))?;
+    let describe = move || {
+        let [columns, parameters] = [query_columns(&text), query_parameters(&text)].map(|it| describe_columns(&it));
+        serde_json::to_vec(&QueryDetails { query: Query { name, text }, columns, parameters })
+    };
+    let document = account.run_blocking(describe).await.expect("every document can be encoded");
+    expiry.check()?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], account.admit_document(document)?).into_response())
+}
+
+/// What sorts before a query's name, and after all names before that. They are ASCII, and `~` is above all their characters.
+fn just_before(name: &str) -> String {
+    let (start, last) = name.split_at(name.len() - 1);
+    format!("{start}{}~", char::from(last.as_bytes()[0] - 1))
+}
+
 /// Delete a query
 ///
 /// Its watches end with an `error` event.
@@ -207,7 +243,7 @@ pub(super) async fn delete_query(
 
 /// List the tenant's queries
 #[utoipa::path(
-    get, path = "/v1/queries", tag = "queries",
+    get, path = "/v1/queries", tag = "queries", params(AsTenant),
     responses((status = OK, description = "The queries, in the order of their names", body = Vec<Query>)),
 )]
 pub(super) async fn list_queries(
@@ -308,7 +344,7 @@ pub(super) fn describe_columns(columns: &[plan::Column]) -> Vec<Column> {
 
 /// List the views that the tenant's queries may use
 #[utoipa::path(
-    get, path = "/v1/views", tag = "queries",
+    get, path = "/v1/views", tag = "queries", params(AsTenant),
     responses((status = OK, description = "The views, in the order of their names", body = Vec<View>)),
 )]
 pub(super) async fn list_views(State(app): State<Arc<AppState>>, owner: Owner) -> Result<Response, HttpError> {

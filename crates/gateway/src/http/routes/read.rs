@@ -22,7 +22,7 @@ use crate::{
     http::{
         AppState,
         encode::AnswerBody,
-        extract::{Owner, OwnerWithBody, PathParameter, query_name},
+        extract::{AsTenant, Owner, OwnerWithBody, PathParameter, query_name},
         gzip, history,
         problem::HttpError,
     },
@@ -34,7 +34,7 @@ use crate::{
 /// A row that stays throughout comes in exactly one page, and no page is of an earlier cut than the one before it.
 #[utoipa::path(
     post, path = "/v1/queries/{name}/read", tag = "queries",
-    params(("name" = String, Path, description = "The query's name")),
+    params(("name" = String, Path, description = "The query's name"), AsTenant),
     request_body = cutwater_api::Read,
     responses((status = OK, description = "A page of its rows", body = cutwater_api::Page)),
 )]

@@ -20,7 +20,7 @@ use crate::{
     http::{
         AppState,
         encode::{AnswerBody, EventBody},
-        extract::{Expiry, Owner, PathParameter, QueryString, query_name, query_names},
+        extract::{AsTenant, Expiry, Owner, PathParameter, QueryString, query_name, query_names},
         gzip, history,
         limits::{Account, Window},
         problem::HttpError,
@@ -62,7 +62,7 @@ enum Consent {
 /// Read a query's answer
 #[utoipa::path(
     get, path = "/v1/queries/{name}/answer", tag = "queries",
-    params(("name" = String, Path, description = "The query's name"), AnswerParameters),
+    params(("name" = String, Path, description = "The query's name"), AnswerParameters, AsTenant),
     responses((status = OK, description = "The answer at one cut", body = cutwater_api::Answer)),
 )]
 pub(super) async fn read_answer(
@@ -146,7 +146,7 @@ pub(super) struct StreamParameters {
 #[utoipa::path(
     get, path = "/v1/watch", tag = "queries",
     params(
-        WatchParameters, StreamParameters,
+        WatchParameters, StreamParameters, AsTenant,
         ("Last-Event-ID" = Option<String>, Header, description = "The same as `after`, which it overrides"),
     ),
     responses((

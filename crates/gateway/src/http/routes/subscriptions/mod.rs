@@ -39,7 +39,7 @@ use crate::{
     cursor::Scope,
     http::{
         AppState,
-        extract::{Operator, Owner, OwnerWithBody, PathParameter, QueryString, name_of, query_name},
+        extract::{AsTenant, Operator, Owner, OwnerWithBody, PathParameter, QueryString, name_of, query_name},
         limits::Account,
         problem::HttpError,
     },
@@ -192,7 +192,7 @@ fn document(account: &Account, value: &impl Serialize) -> Result<Response, HttpE
 
 /// List the tenant's subscriptions
 #[utoipa::path(
-    get, path = "/v1/subscriptions", tag = "subscriptions",
+    get, path = "/v1/subscriptions", tag = "subscriptions", params(AsTenant),
     responses((status = OK, description = "In the order of their names", body = Vec<SubscriptionState>)),
 )]
 pub(super) async fn list_subscriptions(State(app): State<Arc<AppState>>, owner: Owner) -> Result<Response, HttpError> {
