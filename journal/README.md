@@ -133,6 +133,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [What a gateway keeps of a watch](gateways-keep-nothing.md)
 - [The gateway's threads, and who goes first on them](gateway-threads.md)
 - [Tokens from a provider, the audit log, and metrics that Prometheus accepts](authentication-and-monitoring.md)
+- [A console that agrees with `status`, and shows a tenant's queries](a-console-that-agrees-with-status.md)
 - [One drawing for 7 parts and for 495](console-layout.md)
 - [A manual that says each thing once, and the console at a million queries](a-shorter-manual.md)
 - [A client for browsers: origins, redirects and 64-bit numbers](browsers.md)

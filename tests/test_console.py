@@ -11,6 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 import harness
 import pytest
 from cluster import ROOT, Cluster
+from harness.archives import Archive
+from harness.operated import Operated
+from harness.proxy import nginx
 from harness.steps import FAILING
 from playwright.sync_api import expect, sync_playwright
 
@@ -50,7 +53,14 @@ def expect_states(page, **states):
 
 def test_nothing_is_shown_without_a_good_token(page, demo):
     page.goto(demo.gateways[0])
-    for token, reason in [("nonsense", "not a token"), (demo.token("operator", "0s"), "expired")]:
+    refused = {
+        "nonsense": "not a token",
+        demo.token("operator", "0s"): "expired",
+        demo.token("operator") + "é": "not a token",
+        demo.token("tenant:acme")[:-4]: "does not accept that token",
+        demo.token("source:infra"): "a source's token",
+    }
+    for token, reason in refused.items():
         sign_in(page, token)
         expect(page.locator("#sign-in-problem")).to_contain_text(reason)
     sign_in(page, demo.token("tenant:globex"))
@@ -65,6 +75,8 @@ def test_a_monitor_sees_the_network_and_no_queries(page, demo):
     sign_in(page, demo.token("monitor"))
     expect(page.locator("#summary")).to_contain_text("nodes keep up")
     expect(page.get_by_role("link", name="Queries")).to_be_hidden()
+    expect(page.locator("#problems")).to_have_text("The loss of the host 127.0.0.1 would take down everything")
+    expect(page.locator("#host-list li")).to_contain_text("single point of failure")
 
 
 def test_the_lag_of_a_subscription_is_shown_to_its_tenant_and_to_the_operator(page, demo):
@@ -220,7 +232,12 @@ def test_a_query_with_parameters_is_read_in_pages(page, demo):
     page.get_by_role("button", name="Read", exact=True).click()
     page.get_by_role("button", name="Next page").click()
     expect(page.locator("#answer td")).to_have_text(["007", "200"])
-    expect(page.get_by_role("button", name="Next page")).to_be_hidden()
+    expect(page.get_by_role("button", name="Next page")).to_be_disabled()
+    page.get_by_role("button", name="Previous page").click()
+    expect(page.locator("#answer-note")).to_have_text("rows 1–200")
+    for _ in "ascending", "descending":
+        page.get_by_role("button", name="n", exact=True).click()
+    expect(page.locator("#answer tbody tr").first.locator("td")).to_have_text(["007", "200"])
 
 
 def test_a_number_stays_on_one_line_beside_a_long_symbol(page, demo):
@@ -287,7 +304,7 @@ def test_a_tenant_filters_a_long_answer_and_its_derivations_end_at_views(page, d
     page.get_by_label("Rules").fill(rules)
     page.get_by_label("Name", exact=True).fill("long")
     page.get_by_role("button", name="Watch").click()
-    expect(page.locator("#answer-note")).to_contain_text("321 rows. Only 200 are shown")
+    expect(page.locator("#answer-note")).to_have_text("1–200 of 321 rows")
     page.get_by_label("Filter").fill("320")
     expect(page.locator("#answer-note")).to_have_text("1 of 321 rows")
 
@@ -300,6 +317,7 @@ def test_a_tenant_filters_a_long_answer_and_its_derivations_end_at_views(page, d
         expect(page.locator("#why .step")).not_to_have_count(drawn)
     expect(steps(page, "rule")).to_have_count(321)
     expect(steps(page, "view")).to_contain_text('exposed("acme", "web-1", 22)')
+    expect(steps(page, "view")).to_contain_text("only the operator may see")
     expect(steps(page, "fact")).to_have_count(0)
 
 
@@ -375,3 +393,172 @@ def test_a_large_network_is_drawn_by_families(page, demo):
     page.locator('rect.mark[data-state="stalled"]', has_text="firewall_r57").click()
     expect(page.locator("#selection")).to_contain_text("Reads infra_r57, policy_r57.")
     page.unroute_all(behavior="ignoreErrors")
+
+
+def open_as(page, demo, subject):
+    page.goto(f"{demo.gateways[0]}/console/#token={demo.token(subject)}")
+    expect(page.locator("#answer tbody tr")).to_have_count(2)
+
+
+def ask(page, rules):
+    page.get_by_label("Rules").fill(rules)
+    page.get_by_role("button", name="Ask once").click()
+
+
+@pytest.mark.bug(940)
+def test_a_held_source_and_stopped_evaluators_are_shown_as_status_prints_them(page, demo):
+    def expect_summary(text):
+        expect(page.locator("#summary")).to_contain_text(text)
+        assert harness.wait_for(lambda: text in demo.run("status").stdout)
+
+    def write(seq, **more):
+        body, token = {"producer": "<i>p", "seq": seq, **more}, demo.token("source:policy")
+        harness.eventually(lambda: demo.request("POST", "/v1/sources/policy/transactions", token, json=body).is_success)
+
+    page.goto(demo.console)
+    write(1, continued=True)
+    expect_summary('source policy is held by a continued write of "<i>p"')
+    expect_states(page, policy="stalled", firewall="waiting", exposed="waiting", infra="healthy", routing="healthy")
+    page.get_by_role("link", name="Queries").click()
+    expect(page.locator("#cluster-problem")).to_contain_text("policy is held")
+    write(2)
+    expect(page.locator("#cluster-problem")).to_be_hidden()
+
+    page.get_by_role("link", name="Network").click()
+    demo.signal(signal.SIGSTOP, "query-0-0", "query-0-1")
+    expect_summary("queries of the tenants in shard 0 are held back by query-0-0 (silent), query-0-1 (silent)")
+    expect_states(page, exposed="waiting", waived="waiting", exposure="healthy")
+    demo.signal(signal.SIGCONT, "query-0-0", "query-0-1")
+    expect(page.locator("#summary")).to_have_text("All 16 nodes keep up")
+
+
+def test_the_operator_follows_a_tenants_row_down_to_the_facts(page, demo):
+    rules = ".decl db(vm: symbol) .output db db(vm) :- exposed(t, vm, 5432), !waived(t, 5432)."
+    demo.client("tenant:globex").add_query("databases", rules)
+    page.goto(demo.console)
+    page.get_by_role("link", name="Queries").click()
+    page.get_by_role("combobox", name="Tenant").select_option("globex")
+    page.get_by_role("button", name="databases").click()
+    page.reload()
+    expect(page.locator("#answer-note")).to_have_text("0 rows")
+    demo.infra().write(insert={"route": [(tenant, "edge", "vault") for tenant in ("acme", "globex")]})
+    page.locator("#answer tr", has_text="db-1").click()
+    expect(steps(page, "fact").filter(has_text='route("globex", "edge", "vault")')).to_contain_text("infra:2")
+    page.keyboard.press("Escape")
+
+    for button in "Watch", "Delete":
+        expect(page.get_by_role("button", name=button)).to_be_hidden()
+    ask(page, ".decl q(t: symbol) .output q q(t) :- exposed(t, _, _).")
+    expect(page.locator("#answer td")).to_have_text(["globex"])
+
+
+def test_the_page_outlasts_a_gateway_that_is_down_and_follows_what_others_change(page, demo):
+    page.route("**/v1/**", lambda route: route.abort())
+    page.goto(f"{demo.gateways[0]}/console/#token={demo.token('tenant:acme')}")
+    expect(page.locator("#list-problem")).to_contain_text("does not answer")
+    page.unroute("**/v1/**")
+    expect(page.locator("#answer th")).to_have_text(["vm", "port"])
+    expect(page.locator("#list-problem")).to_be_hidden()
+
+    rules, acme = '.decl q(word: symbol) .output q q("new").', demo.client("tenant:acme")
+    demo.run("query", "add", "alarms", "--replace", "--tenant", "acme", "--rules", rules, check=True)
+    expect(page.locator("#answer table")).to_have_text("wordnew")
+    expect(page.get_by_label("Rules")).to_have_value(rules)
+    acme.add_query("other", rules)
+    acme.remove_query("alarms")
+    expect(page.locator("#query-list li")).to_have_text(["other"])
+    expect(page.locator("#answer-problem")).to_contain_text("There is no query `alarms`")
+    expect(page.locator("#answer td")).to_have_count(0)
+
+
+def test_a_large_answer_is_in_sorted_pages_and_is_one_stop_for_tab(page, demo):
+    rules = """.decl q(n: number, subnet: symbol) .output q
+        q(n * 7919 % 40000, "") :- n = range(0, 40000).
+        q(-1, vm) :- exposed(_, vm, 5432)."""
+    demo.client("tenant:acme").add_query("a", rules)
+    page.goto(f"{demo.gateways[0]}/console/#token={demo.token('tenant:acme')}")
+    numbers, rows = page.locator("#answer td.number"), page.locator("#answer tbody tr")
+    expect(numbers).to_have_text([str(n) for n in range(200)])
+    page.get_by_role("button", name="Next page").click()
+    demo.infra().write(insert=ROUTE)
+    expect(page.locator("#answer-note")).to_have_text("201–400 of 40,001 rows")
+    expect(numbers).to_have_text([str(n) for n in range(199, 399)])
+
+    page.get_by_role("button", name="n", exact=True).press("Enter")
+    expect(numbers.first).to_have_text("39999")
+    for key in "Tab", "Tab", "ArrowDown":
+        page.keyboard.press(key)
+    expect(rows.nth(1)).to_be_focused()
+    page.keyboard.press("Tab")
+    expect(page.locator("#answer tbody:focus-within")).to_have_count(0)
+
+
+@pytest.mark.parametrize("width", [390, 1280])
+def test_odd_values_errors_and_buttons_can_be_seen(page, demo, width):
+    page.set_viewport_size({"width": width, "height": 700})
+    values = {"": '""', " a": '" a"', "<b>": "<b>", "a": "a", "a\xa0": r'"a\u00a0"', "a\u202eb": r'"a\u202eb"'}
+    values |= {"x" * 1000: "x" * 1000}
+    open_as(page, demo, "tenant:acme")
+    expect(page.get_by_role("button", name="Sign out")).to_be_in_viewport(ratio=1)
+    ask(page, ".decl q(s: symbol, t: symbol) .output q" + "".join(f' q("{it}", "some words").' for it in values))
+    expect(page.locator("#answer td:first-child")).to_have_text([*values.values()])
+    assert len({round(row.bounding_box()["height"]) for row in page.locator("#answer tbody tr").all()}) == 1
+    assert page.evaluate("document.documentElement.scrollWidth") == width
+    page.locator("#answer tbody tr").last.press("Enter")
+    expect(page.locator("#why")).to_contain_text("x" * 1000)
+    page.keyboard.press("Escape")
+
+    ask(page, ".decl q(n: number) .output q\n" + "q(1).\n" * 60 + "q(n) :- nothing(n).\n" + "q(1).\n" * 60)
+    for part in "#query-problem p", "#painted mark":
+        expect(page.locator(part)).to_be_in_viewport(ratio=0.9)
+
+
+def test_a_draft_outlasts_a_click_a_reload_and_its_token_and_is_its_subjects_alone(page, demo):
+    open_as(page, demo, "tenant:acme")
+    rules, draft = page.get_by_label("Rules"), page.locator("#drafts").get_by_role("button", name="alarms")
+    rules.fill("// unfinished")
+    page.get_by_role("button", name="waived").click()
+    expect(rules).not_to_have_value("// unfinished")
+    draft.click()
+    page.reload()
+    expect(rules).to_have_value("// unfinished")
+
+    for subject, drafts in ("tenant:globex", 0), ("tenant:acme", 1):
+        page.goto(f"{demo.gateways[0]}/console/#token={demo.token('tenant:acme', '0s')}")
+        sign_in(page, demo.token(subject))
+        expect(page.locator("#query-list")).to_have_text("alarms")
+        expect(draft).to_have_count(drafts)
+    expect(rules).to_have_value("// unfinished")
+    page.on("dialog", lambda dialog: dialog.accept())
+    page.get_by_role("button", name="Sign out").click()
+    expect(page.locator("#token")).to_be_visible()
+    assert page.evaluate("localStorage.length") == 0
+
+
+def test_a_lost_host_its_moves_and_the_archive_are_seen_through_nginx(browser):
+    cluster = Operated("--move-after", "2s", "--shards", 1, "--gateways", 3)
+    with cluster, nginx(cluster, "/cutwater/") as url, browser.new_page() as page:
+        Archive(cluster).start()
+        page.goto(f"{url}/cutwater/#token={cluster.token('operator')}")
+        hosts = page.locator("#host-list li")
+        expect(page.locator("#host-count")).to_have_text("3 hosts in 3 zones")
+        expect(hosts.first).to_contain_text(re.compile("127.0.0.1healthy.*zone a"))
+        expect(page.locator("#archives li")).to_contain_text(re.compile(r"/archivelags by .*following"))
+
+        copies = [node["host"] for node in cluster.ok("monitor", "GET", "/v1/status")["nodes"] if "program" in node]
+        lost, tile = max(copies), hosts.filter(has_text=max(copies))
+        cluster.crash(int(lost[-1]))
+        expect(page.locator("#summary")).to_contain_text(f"The host {lost} is silent")
+        expect(tile).to_have_attribute("data-state", "stalled")
+        expect(page.locator("#moves")).to_contain_text(f"moved from {lost} to")
+        tile.press("Enter")
+        expect(page.locator("#nodes li", has_text="log-")).to_contain_text("silent")
+
+        page.get_by_role("link", name="Queries").click()
+        page.get_by_role("combobox", name="Tenant").select_option("t")
+        expect(page.locator("#answer-note")).to_have_text("0 rows")
+        cluster.write("s", insert={"item": [[1]]})
+        expect(page.locator("#answer td")).to_have_text(["2"])
+        cluster.crash(1)
+        for notice in "#answer-problem", "#cluster-problem":
+            expect(page.locator(notice)).to_contain_text("502 Bad Gateway")

@@ -1,10 +1,32 @@
-"""A TCP proxy before a gateway, which loses requests or responses on demand."""
+"""Proxies before a gateway: nginx, and one that loses requests or responses on demand."""
 
 import socket
+import subprocess
 import threading
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from typing import Literal
 from urllib.parse import urlsplit
+
+from .cluster import PORT, Cluster
+from .waiting import eventually
+
+NGINX = """daemon off; master_process off; pid pid; events {}
+http { access_log off; client_body_temp_path t1; proxy_temp_path t2; fastcgi_temp_path t3; uwsgi_temp_path t4;
+       scgi_temp_path t5; server { listen 127.0.0.1:%d; location %s { proxy_pass %s/; } } }"""
+
+
+@contextmanager
+def nginx(cluster: Cluster, path: str = "/") -> Iterator[str]:
+    """The address of one that has nothing but `proxy_pass`, from this path to the first gateway."""
+    url = f"http://127.0.0.1:{PORT + 70}"
+    cluster.define({"nginx.conf": NGINX % (PORT + 70, path, cluster.urls()[0])})
+    with subprocess.Popen(["nginx", "-p", cluster.folder, "-e", "nginx.log", "-c", "nginx.conf"]) as server:
+        try:
+            eventually(lambda: cluster.once(None, "GET", f"{path}readyz", url=url)[0] == 200)
+            yield url
+        finally:
+            server.kill()
 
 
 class Proxy:

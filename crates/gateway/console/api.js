@@ -1,10 +1,16 @@
 // The gateway's HTTP interface. The token is kept for this tab alone, and is sent only in a header.
 
 const RETRY_AFTER_MS = 500;
+/** A query that has failed comes back once it fits again. */
+const RETRY_FAILED_AFTER_MS = 2000;
 /** A live stream carries something at least every 5 s. */
 const STREAM_TIMEOUT_MS = 10_000;
 /** A gateway may wait 30 s before it answers. */
 const REQUEST_TIMEOUT_MS = 35_000;
+const WHY_SIGNED_OUT = {
+  token_expired: "That token has expired, or has been revoked. Paste a new one.",
+  bad_token: "This cluster does not accept that token. It may be incomplete, or another cluster's.",
+};
 const SUBJECT = /^(operator|monitor|(tenant|source):.+)$/;
 
 /** The cluster said no, or ended a watch. Any other error leaves the outcome unknown. */
@@ -23,7 +29,7 @@ export function signIn(token) {
 
 /** Starts the page afresh, so that nothing of what the token could see stays on it. */
 export function signOut(reason = "") {
-  sessionStorage.clear();
+  delete sessionStorage.token;
   sessionStorage.reason = reason;
   location.reload();
 }
@@ -31,30 +37,49 @@ export function signOut(reason = "") {
 /** Whom the token claims to stand for, or nothing if it is no token. An identity provider may say so in any claim. */
 export function subject() {
   try {
-    const claims = JSON.parse(atob(sessionStorage.token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/")));
+    const [, payload] = sessionStorage.token.match(/^[\w=-]+\.([\w=-]+)\.[\w=-]*$/);
+    const bytes = Uint8Array.from(atob(payload.replaceAll("-", "+").replaceAll("_", "/")), (it) => it.charCodeAt(0));
+    const claims = JSON.parse(new TextDecoder().decode(bytes));
     return Object.values(claims).find((value) => typeof value === "string" && SUBJECT.test(value)) ?? claims.sub;
   } catch {
     return undefined;
   }
 }
 
-export async function request(method, path, { body, signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS) } = {}) {
+/** The tenant as whom the operator reads, if any. */
+export const viewed = { tenant: undefined };
+
+/** The target of a request about the queries that are shown. */
+export function scoped(path, parameters = {}) {
+  const search = String(new URLSearchParams({ ...parameters, ...(viewed.tenant && viewed) }));
+  return search ? `${path}?${search}` : path;
+}
+
+export const queryPath = (name) => `queries/${encodeURIComponent(name)}`;
+
+/** The `signal` may end it early. With a `timeout` of `null`, nothing else does. */
+export async function request(method, path, { body, signal, timeout = REQUEST_TIMEOUT_MS } = {}) {
   const headers = { Authorization: `Bearer ${sessionStorage.token}` };
-  const response = await fetch(`../v1/${path}`, { method, headers, body, signal });
+  const ends = AbortSignal.any([signal, timeout && AbortSignal.timeout(timeout)].filter(Boolean));
+  const response = await fetch(`../v1/${path}`, { method, headers, body, signal: ends }).catch((cause) => {
+    throw new Error("the gateway does not answer", { cause });
+  });
   if (response.ok) return response;
   const { status, statusText } = response;
   const isProblem = response.headers.get("content-type") === "application/problem+json";
   const other = { code: "not_a_gateway", detail: `something before the gateway answers ${status} ${statusText}`, status };
   const problem = isProblem ? await response.json() : other;
-  if (response.status === 401) signOut(problem.detail);
-  throw response.status >= 500 ? new Error(problem.detail) : new Refusal(problem);
+  if (status === 401) signOut(`${WHY_SIGNED_OUT[problem.code] ?? WHY_SIGNED_OUT.bad_token}\n${problem.detail}`);
+  throw status >= 500 ? new Error(problem.detail) : new Refusal(problem);
 }
 
 export const read = async (path, options) => (await request("GET", path, options)).json();
 
+const post = async (path, body, signal) => parse(await (await request("POST", path, { body: toJson(body), signal })).text());
+
 /** Changes a query at its name's present version, so that an attempt that arrives late undoes no later one. */
 export async function changeQuery(method, name, body, parameters = {}) {
-  const path = `queries/${encodeURIComponent(name)}`;
+  const path = queryPath(name);
   const { version } = await read(`${path}/version`);
   try {
     const target = `${path}?${new URLSearchParams({ version, ...parameters })}`;
@@ -66,56 +91,49 @@ export async function changeQuery(method, name, body, parameters = {}) {
   }
 }
 
-/** The values of a row as in JSON, but with `_` for any value. Different rows are shown differently. */
-export const showValues = (row) =>
-  row.map((value) => (typeof value === "string" ? JSON.stringify(value) : (value ?? "_"))).join(", ");
-
-/** A transaction's `meta`, if it has any. */
-export const showMeta = (meta) =>
-  JSON.stringify(meta, (_, value) => (typeof value === "bigint" ? JSON.rawJSON(String(value)) : value));
+/** A large number is a `bigint`, which `JSON.stringify` alone would refuse. */
+export const toJson = (document) =>
+  JSON.stringify(document, (_, value) => (typeof value === "bigint" ? JSON.rawJSON(String(value)) : value));
 
 /** The answer of a query that is not registered. */
-export async function ask(rules, signal) {
-  return parse(await (await request("POST", "ask", { body: JSON.stringify({ rules }), signal })).text());
-}
+export const ask = (rules, signal) => post(scoped("ask"), { rules }, signal);
 
-/** A page of a query's rows. `options` may have a number as a `bigint`. */
-export async function readPage(query, options, signal) {
-  const path = `queries/${encodeURIComponent(query)}/read`;
-  return parse(await (await request("POST", path, { body: showMeta(options), signal })).text());
-}
+/** A page of a query's rows. */
+export const readPage = (query, options, signal) => post(scoped(`${queryPath(query)}/read`), options, signal);
 
-/** The derivation of a row. `JSON.stringify` would refuse its large numbers. */
-export async function explain(query, row, options) {
-  const body = `{"row": [${showValues(row)}], ${JSON.stringify(options).slice(1)}`;
-  return parse(await (await request("POST", `queries/${encodeURIComponent(query)}/why`, { body })).text());
-}
+/** The derivation of a row. */
+export const explain = (query, options) => post(`${queryPath(query)}/why`, { ...options, ...viewed });
 
 /**
  * A query's events, each once and in order, until the signal ends them or a Refusal does. A stream that breaks is resumed
- * after its last whole event, and an event of the kind "broken" says so meanwhile. `sentAt` is the time by the gateway's clock.
+ * after its last whole event, and an event of the kind "broken" says why meanwhile. `sentAt` is the time by the gateway's clock.
  */
 export async function* watch(query, signal) {
   // The page says which cut it shows, and an answer that is held back is worth seeing.
-  const parameters = new URLSearchParams({ queries: query, stale: "ok", notices: "true" });
+  const parameters = { queries: query, stale: "ok", notices: "true" };
   while (!signal.aborted) {
+    let [reason, pause] = ["the gateway does not answer", RETRY_AFTER_MS];
     try {
-      for await (const { event, id, data, sentAt } of events(`watch?${parameters}`, signal)) {
+      for await (const { event, id, data, sentAt } of events(scoped("watch", parameters), signal)) {
         if (signal.aborted) return;
         if (event === "error") {
+          reason = data.detail;
           if (["unavailable", "token_expired"].includes(data.code)) break;
           throw new Refusal(data);
         }
-        if (id) parameters.set("after", id);
+        if (id) parameters.after = id;
         yield { kind: event, cursor: id, sentAt, ...data };
       }
     } catch (error) {
       // A stream that is lost counts against the quota for a while.
-      const isCrowded = error.status === 429 && parameters.has("after");
-      if (error instanceof Refusal && !isCrowded && !signal.aborted) throw error;
+      const isCrowded = error.status === 429 && parameters.after;
+      if (error.code === "query_failed") pause = RETRY_FAILED_AFTER_MS;
+      else if (error instanceof Refusal && !isCrowded && !signal.aborted) throw error;
+      // The browser's own errors have other names, and say nothing of use.
+      if (error.name === "Error") reason = error.message;
     }
-    if (!signal.aborted) yield { kind: "broken" };
-    await sleep(RETRY_AFTER_MS);
+    if (!signal.aborted) yield { kind: "broken", reason };
+    await sleep(pause);
   }
 }
 
@@ -125,7 +143,7 @@ async function* events(path, signal) {
   const watchdog = () => setTimeout(() => over.abort(), STREAM_TIMEOUT_MS);
   let [timer, unfinished, fields] = [watchdog(), "", {}];
   try {
-    const response = await request("GET", path, { signal: AbortSignal.any([signal, over.signal]) });
+    const response = await request("GET", path, { signal: AbortSignal.any([signal, over.signal]), timeout: null });
     const clockOffset = Date.parse(response.headers.get("date")) - Date.now();
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
     for (let chunk; !(chunk = await reader.read()).done;) {

@@ -19,6 +19,61 @@ function fill(element, attributes, children) {
   return element;
 }
 
+/** Sets a text only if it is new, since a screen reader repeats one that is set again. */
+export function say(selector, text) {
+  if (find(selector).textContent !== text) find(selector).textContent = text;
+}
+
+/** Replaces an element's children only if they would look different, and keeps the focus at the same place among them. */
+export function refill(element, children) {
+  const old = [...element.children];
+  if (old.length === children.length && children.every((child, i) => child.isEqualNode(old[i]))) return;
+  const focused = old.findIndex((child) => child.contains(document.activeElement));
+  element.replaceChildren(...children);
+  if (focused >= 0) (children[focused]?.querySelector("button") ?? element).focus({ preventScroll: true });
+}
+
+/** Makes a list of any length one stop for Tab. The arrow keys, Home and End move among its items, which have a `tabindex` of -1. */
+export function useArrowKeys(list) {
+  const items = () => [...list.querySelectorAll('[tabindex="-1"]')];
+  list.tabIndex = 0;
+  list.addEventListener("focus", ({ relatedTarget }) => {
+    if (list.matches(":focus-visible") && !list.contains(relatedTarget)) items()[0]?.focus();
+  });
+  list.addEventListener("keydown", (event) => {
+    const all = items();
+    const at = all.indexOf(event.target);
+    const next = { ArrowDown: at + 1, ArrowUp: at - 1, Home: 0, End: all.length - 1 }[event.key];
+    if (next === undefined) return;
+    event.preventDefault();
+    all[next]?.focus();
+  });
+}
+
+/** The attributes of something other than a button that a click, Enter or Space activates. */
+export const activated = (click, tabindex = -1) => ({
+  tabindex,
+  click,
+  keydown: (event) => {
+    if (event.key !== "Enter" && event.key !== " ") return;
+    event.preventDefault();
+    click();
+  },
+});
+
+/** A small card with two lines, each of which has a left and a right part. */
+export const tile = (state, [name, figure], [left, right], attributes = {}) =>
+  html(
+    "li",
+    { "data-state": state, ...attributes },
+    html("b", { title: name }, name),
+    html("span", { class: "lag" }, figure),
+    html("span", { class: "faint", title: left }, left),
+    html("span", { class: "faint" }, right),
+  );
+
+export const capitalize = (text) => text.charAt(0).toUpperCase() + text.slice(1);
+
 export const pluralize = (count, noun) => `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
 
 /** The first few names, and how many more there are. */

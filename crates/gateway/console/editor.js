@@ -27,6 +27,7 @@ export function markErrors(errors) {
       errors.filter(({ line }) => line === i + 1),
     );
   find("#painted").replaceChildren(...rules().split("\n").map(draw));
+  find("#painted mark")?.scrollIntoView({ block: "nearest", inline: "nearest" });
 }
 
 /** The tokens of a line of rules, in colour. */

@@ -1,6 +1,6 @@
 // Says when a watched answer is not live. A healthy stream has an event each second, so silence means that it is held back.
 
-import { find, listed } from "./dom.js";
+import { listed, say } from "./dom.js";
 
 const SILENT_MS = 5000;
 /** An answer that advances is held back too if it is this old. That compares two hosts' clocks, so it allows for more. */
@@ -23,8 +23,12 @@ export function noteEvent(event) {
   last = event;
   timer = setTimeout(showHeldBack, SILENT_MS);
   if (event.sentAt - Date.parse(event.time) > LATE_MS) showHeldBack();
-  else if (event.stale) show(`This answer may be out of date: nothing new has come from ${listed(event.stale, MAX_SOURCES)}.`);
-  else show("");
+  else noteStale(event);
+}
+
+/** Takes any cut's description. */
+export function noteStale({ stale }) {
+  show(stale?.length ? `This answer may be out of date: nothing new has come from ${listed(stale, MAX_SOURCES)}.` : "");
 }
 
 /** Takes a notice that the query waits. It lasts until the next event. */
@@ -38,8 +42,4 @@ function showHeldBack(reason = ". It may lack later changes") {
   show(`This answer is held back${since}${reason}.`);
 }
 
-/** A screen reader repeats a text that is set again. */
-function show(text) {
-  const notice = find("#answer-held");
-  if (notice.textContent !== text) notice.textContent = text;
-}
+const show = (text) => say("#answer-held", text);

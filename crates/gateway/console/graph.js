@@ -1,6 +1,6 @@
 // Draws a network once, and then colours it with each status.
 
-import { pluralize, duration, svg } from "./dom.js";
+import { activated, pluralize, duration, svg } from "./dom.js";
 import { BOX, layOut } from "./layout.js";
 
 /** From the best to the worst. A box shows the worst of its members. */
@@ -10,11 +10,15 @@ const MARGIN = 8;
 /** A wide graph shrinks no further than this, and then scrolls. */
 const MIN_SCALE = 0.7;
 
-const worst = (states) => STATES.findLast((state) => states.includes(state)) ?? STATES[0];
-export const isLate = (part) => part.state === "waiting" || part.state === "stalled";
+export const worst = (states) => STATES.findLast((state) => states.includes(state)) ?? STATES[0];
+const isLate = (part) => part.state === "waiting" || part.state === "stalled";
 
 /** Draws into `container`, and gives a function that takes the parts by id as they now are, and the chosen ids. */
 export function drawGraph(container, parts, choose) {
+  if (!parts.length) {
+    container.replaceChildren();
+    return () => {};
+  }
   const { boxes, edges, width, height } = layOut(parts);
   const drawn = [...edges.map(drawEdge), ...boxes.map((box) => drawBox(box, choose))];
   const viewBox = [-MARGIN, -MARGIN, width + 2 * MARGIN, height + 2 * MARGIN].join(" ");
@@ -62,9 +66,7 @@ function drawBox({ members, label, x, y, height }, choose) {
       "data-name": label,
       transform: `translate(${x} ${y - height / 2})`,
       role: "button",
-      tabindex: 0,
-      click: () => choose(label, ids),
-      keydown: ({ key }) => key === "Enter" && choose(label, ids),
+      ...activated(() => choose(label, ids), 0),
     },
     svg("title", {}, label),
     svg("rect", { class: "frame", width: BOX.width, height, rx: kind === "program" ? 5 : 14 }),

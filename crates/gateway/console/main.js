@@ -1,10 +1,13 @@
 // Signing in, and which page is shown.
 
-import { signIn, signOut, subject } from "./api.js";
-import { find } from "./dom.js";
+import { scoped, signIn, signOut, subject } from "./api.js";
+import { find, html, pluralize } from "./dom.js";
+import { countDrafts, dropAllDrafts } from "./drafts.js";
 import { startNetwork } from "./network.js";
 import { startQueries } from "./queries.js";
 import { startSubscriptions } from "./subscriptions.js";
+
+const NO_TOKEN = "That is not a token. One has three parts, with dots between them.";
 
 /** A token may come in the address, after the `#`, which no server sees. It is not left in the history. */
 function takeToken() {
@@ -18,8 +21,10 @@ function takeToken() {
 
 function askForToken() {
   find("#sign-in").hidden = false;
-  find("#sign-in-problem").textContent = sessionStorage.token ? "that is not a token" : (sessionStorage.reason ?? "");
-  sessionStorage.clear();
+  const [reason, ...details] = (sessionStorage.token ? NO_TOKEN : (sessionStorage.reason ?? "")).split("\n");
+  if (reason) find("#sign-in-problem").append(reason, html("span", { class: "faint" }, details));
+  delete sessionStorage.token;
+  delete sessionStorage.reason;
   find("#token").focus();
   find("#sign-in form").addEventListener("submit", (event) => {
     event.preventDefault();
@@ -28,14 +33,19 @@ function askForToken() {
   });
 }
 
+/** Unlike the end of a token, this leaves nothing in the browser. */
+function leave() {
+  const drafts = countDrafts();
+  if (drafts && !confirm(`Signing out discards ${pluralize(drafts, "draft")}.`)) return;
+  dropAllDrafts();
+  sessionStorage.clear();
+  signOut();
+}
+
 function open(who) {
-  const pages = {
-    ...(["operator", "monitor"].includes(who) && { network: startNetwork }),
-    ...(who !== "monitor" && { queries: startQueries }),
-  };
-  const started = new Set();
+  const names = who === "operator" ? ["network", "queries"] : who === "monitor" ? ["network"] : ["queries"];
+  let hasQueries = false;
   const show = () => {
-    const names = Object.keys(pages);
     const shown = names.find((name) => location.hash === `#${name}`) ?? names[0];
     for (const link of document.querySelectorAll("nav a")) {
       const name = link.hash.slice(1);
@@ -43,22 +53,24 @@ function open(who) {
       link.ariaCurrent = name === shown ? "page" : null;
       find(link.hash).hidden = name !== shown;
     }
-    if (!started.has(shown)) {
-      pages[shown]();
-      if (shown === "queries") startSubscriptions("#queries", "subscriptions");
-      else if (who === "operator") startSubscriptions("#network", "tenants/subscriptions");
+    if (shown === "queries" && !hasQueries) {
+      hasQueries = true;
+      startQueries();
+      startSubscriptions("#queries", () => scoped("subscriptions"));
     }
-    started.add(shown);
     scrollTo(0, 0);
   };
   find("nav").hidden = false;
   find("#subject").textContent = who;
-  find("#sign-out").addEventListener("click", () => signOut());
+  find("#sign-out").addEventListener("click", leave);
   addEventListener("hashchange", show);
   show();
+  if (names.includes("network")) startNetwork();
+  if (who === "operator") startSubscriptions("#network", () => "tenants/subscriptions");
 }
 
 takeToken();
 addEventListener("hashchange", () => takeToken() && location.reload());
-if (subject()) open(subject());
-else askForToken();
+if (!subject()) askForToken();
+else if (String(subject()).startsWith("source:")) signOut("That is a source's token, which is for writing. Paste a tenant's or the operator's.");
+else open(subject());

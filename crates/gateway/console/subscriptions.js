@@ -1,19 +1,22 @@
 // How far the reader of each subscription has come.
 
 import { read, sleep } from "./api.js";
-import { duration, find, html } from "./dom.js";
+import { duration, find, tile } from "./dom.js";
+import { showName } from "./values.js";
 
 const POLL_INTERVAL_MS = 1000;
 /** The same as in the alert. */
 const LATE_MS = 30_000;
 const MAX_LISTED = 48;
 
-/** Shows a page's card for as long as the path lists any. Those that lag most come first. */
-export async function startSubscriptions(page, path) {
+/** Shows a page's card for as long as the request for `target()` lists any. Those that lag most come first. */
+export async function startSubscriptions(page, target) {
   const [card, list] = [find(`${page} .subscriptions`), find(`${page} .subscriptions ul`)];
   for (; ; await sleep(POLL_INTERVAL_MS)) {
     if (document.hidden || find(page).hidden) continue;
-    const all = await read(path).catch(() => undefined);
+    const asked = target();
+    const all = await read(asked).catch(() => undefined);
+    if (asked !== target()) continue;
     card.classList.toggle("stale", !all);
     if (!all) continue;
     card.hidden = !all.length;
@@ -24,12 +27,6 @@ export async function startSubscriptions(page, path) {
 
 function draw({ tenant, name, lag_ms, held, acked, lease }) {
   const reader = lease ? `lease ${lease}` : acked ? "no lease" : "never acknowledged";
-  return html(
-    "li",
-    { "data-state": held ? "waiting" : lag_ms > LATE_MS ? "stalled" : "healthy" },
-    html("b", {}, name),
-    html("span", { class: "lag" }, duration(lag_ms)),
-    html("span", { class: "faint" }, held ? `holds ${held}` : reader),
-    html("span", { class: "faint" }, tenant ?? "operator"),
-  );
+  const state = held ? "waiting" : lag_ms > LATE_MS ? "stalled" : "healthy";
+  return tile(state, [name, duration(lag_ms)], [held ? `holds ${held}` : reader, tenant ? showName(tenant) : "operator"]);
 }

@@ -1,16 +1,12 @@
 """What each client says when something before the gateway refuses, and what comes through a proxy."""
 
-import subprocess
 import uuid
-from contextlib import contextmanager
 
 import cutwater
 import pytest
-from harness import PORT, Cluster, events, eventually, network, node
+from harness import Cluster, events, network, node
+from harness.proxy import nginx
 
-NGINX = """daemon off; master_process off; pid pid; events {}
-http { access_log off; client_body_temp_path t1; proxy_temp_path t2; fastcgi_temp_path t3; uwsgi_temp_path t4;
-       scgi_temp_path t5; server { listen 127.0.0.1:%d; location / { proxy_pass %s; } } }"""
 RULES = ".decl q(vm: symbol) .output q q(vm) :- vm(vm)."
 
 
@@ -18,19 +14,6 @@ RULES = ".decl q(vm: symbol) .output q q(vm) :- vm(vm)."
 def cluster():
     with Cluster(network("vm(name: symbol)")) as cluster:
         yield cluster
-
-
-@contextmanager
-def nginx(cluster):
-    """The address of one that has nothing but `proxy_pass`."""
-    url = f"http://127.0.0.1:{PORT + 70}"
-    cluster.define({"nginx.conf": NGINX % (PORT + 70, cluster.urls()[0])})
-    with subprocess.Popen(["nginx", "-p", cluster.folder, "-e", "nginx.log", "-c", "nginx.conf"]) as server:
-        try:
-            eventually(lambda: cluster.once(None, "GET", "/readyz", url=url)[0] == 200)
-            yield url
-        finally:
-            server.kill()
 
 
 def failure_in_node(call, url, token):

@@ -23,15 +23,21 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("answer.js", SCRIPT),
     asset!("derivation.js", SCRIPT),
     asset!("dom.js", SCRIPT),
+    asset!("drafts.js", SCRIPT),
     asset!("editor.js", SCRIPT),
     asset!("freshness.js", SCRIPT),
     asset!("graph.js", SCRIPT),
+    asset!("hosts.js", SCRIPT),
     asset!("layout.js", SCRIPT),
     asset!("main.js", SCRIPT),
     asset!("network.js", SCRIPT),
     asset!("program.js", SCRIPT),
     asset!("queries.js", SCRIPT),
+    asset!("reads.js", SCRIPT),
     asset!("subscriptions.js", SCRIPT),
+    asset!("table.js", SCRIPT),
+    asset!("tenants.js", SCRIPT),
+    asset!("values.js", SCRIPT),
 ];
 
 pub(super) fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {

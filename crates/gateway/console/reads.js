@@ -1,0 +1,47 @@
+// A query with parameters cannot be watched. It gets a field for each, and is read a page at a time.
+
+import { clearAnswer } from "./answer.js";
+import { readPage } from "./api.js";
+import { showRow } from "./derivation.js";
+import { describeCut, find, html, pluralize, say } from "./dom.js";
+import { noteStale } from "./freshness.js";
+import { PAGE_ROWS, drawHead, drawPage, drawPager, showCount } from "./table.js";
+import { drawField, valueOf } from "./values.js";
+
+export function offerReads({ name, columns, parameters }) {
+  const signal = clearAnswer(`${name}, read on request`, "Give its arguments, and press Read.");
+  const form = find("#arguments");
+  const fields = parameters.map((it) => drawField(it, it.type === "number" ? { required: "" } : {}));
+  const order = drawHead(columns, () => form.requestSubmit());
+  const open = (row) => showRow(row, "The rows of a query with parameters cannot be explained.");
+  let latest;
+
+  /** `pages` has the token of each page up to this one, but for the first. */
+  const show = async (asked, pages) => {
+    latest = pages;
+    try {
+      const found = await readPage(name, { ...asked, page: pages.at(-1), limit: PAGE_ROWS }, signal);
+      if (latest !== pages) return;
+      const [first, count] = [pages.length * PAGE_ROWS, found.rows.length];
+      const previous = pages.length > 0 && (() => show(asked, pages.slice(0, -1)));
+      const next = found.next && (() => show(asked, [...pages, found.next]));
+      const note = previous || next ? `rows ${showCount(first + 1)}–${showCount(first + count)}` : pluralize(count, "row");
+      drawPage(found.rows.map((row) => ({ row })), open);
+      drawPager(count ? note : "0 rows", previous, next);
+      find("#answer-cut").textContent = describeCut(found);
+      say("#answer-problem", "");
+      noteStale(found);
+    } catch (error) {
+      if (signal.aborted || latest !== pages) return;
+      drawPage([]);
+      drawPager("");
+      say("#answer-problem", error.message);
+    }
+  };
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    const args = Object.fromEntries(fields.map((field) => [field.name, valueOf(field)]));
+    show({ args, order: columns.length ? [(order.isDescending ? "-" : "") + columns[order.column].name] : [] }, []);
+  };
+  form.replaceChildren(...fields, html("button", {}, "Read"));
+}
