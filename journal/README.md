@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records one decision: the problem, the options with their numbers, what failed, and why one was chosen. An entry says what was
-true when it was written, and is not kept up to date. For what is true now, read [the documents](../README.md#where-to-go-next).
+true when it was written, and is not kept up to date, except that one whose design has been replaced says so at its top. For what is true now, read [the documents](../README.md#where-to-go-next).
 
 Some early entries cite the *first design*, a plan on paper, and small *prototypes* that were written before Cutwater. Neither is in this repository.
 
@@ -46,39 +46,39 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 
 ## Logs and cuts
 
-- [How a log server lays out its disk](log-storage.md)
-- [The recovery rule over real links, and the way out of it](recovery-over-links.md)
+- [How a log server lays out its disk](log-storage.md) (partly replaced)
+- [The recovery rule over real links, and the way out of it](recovery-over-links.md) (partly replaced)
 - [Fencing a log replica that has moved](fencing-a-moved-replica.md)
 - [Elections back off](elections-on-slow-disks.md)
 - [Producers are never forgotten](producers-are-never-forgotten.md)
-- [A gateway asks whether its epoch is over](confirming-the-epoch.md)
-- [A cursor names its history, and an answer is never behind one that was served](cursors-name-their-history.md)
-- [A fixed pace of cuts, set by the size of the network](pace-of-cuts.md)
+- [A gateway asks whether its epoch is over](confirming-the-epoch.md) (partly replaced)
+- [A cursor names its history, and an answer is never behind one that was served](cursors-name-their-history.md) (partly replaced)
+- [A fixed pace of cuts, set by the size of the network](pace-of-cuts.md) (replaced)
 - [The pace follows the wait for CPU](adaptive-pace.md)
 - [A beat, and a pace by the load](a-beat-and-a-pace-by-load.md)
 - [What batches cost, and how many servers a machine gets](the-write-path-with-batches.md)
-- [The run-up to a cut, and what made the tail](the-run-up.md)
-- [When writes are refused](overload.md)
+- [The run-up to a cut, and what made the tail](the-run-up.md) (partly replaced)
+- [When writes are refused](overload.md) (partly replaced)
 - [A program that cannot finish a cut](gaps.md)
-- [Room for snapshots](room-for-snapshots.md)
-- [Saved answers](saved-answers.md)
+- [Room for snapshots](room-for-snapshots.md) (replaced)
+- [Saved answers](saved-answers.md) (partly replaced)
 - [Fixed quotas, one low watermark, and cursors that expire](quotas-and-the-low-watermark.md)
 - [Revisions: versions side by side, and one entry that switches them](revisions.md)
 - [A backup is each log's snapshot at one cut](backups.md)
-- [Data and peers of another format](formats.md)
-- [Upgrading one host at a time](rolling-upgrades.md)
+- [Data and peers of another format](formats.md) (partly replaced)
+- [Upgrading one host at a time](rolling-upgrades.md) (partly replaced)
 - [An acknowledged cursor, while a gateway replays](acked-cursors-during-a-replay.md)
 - [Feeding a source: holds, keys, and a feed that keeps nothing](feeds.md)
 - [Feeding a source from Kafka](kafka.md)
 
 ## Evaluating rules
 
-- [Delta rules that are fast enough for storms](delta-rules.md)
+- [Delta rules that are fast enough for storms](delta-rules.md) (partly replaced)
 - [Programs run on delta rules](programs-on-delta-rules.md)
-- [The two evaluators beside the rules by hand](evaluators-side-by-side.md)
+- [The two evaluators beside the rules by hand](evaluators-side-by-side.md) (partly replaced)
 - [Programs of other shapes](other-shapes.md)
 - [Middles, and forks and windows for queries](planner-cliffs.md)
-- [Storms: overlap the hops, and spread the reading](storms.md)
+- [Storms: overlap the hops, and spread the reading](storms.md) (partly replaced)
 - [Wide storms: one queue of turns, and who gets the cores](wide-storms.md)
 - [A storm is no failure](a-storm-is-no-failure.md)
 - [Chunks of one tenant](chunks-of-one-tenant.md)
@@ -88,18 +88,18 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [An interval index reads its small groups](small-groups-of-intervals.md)
 - [Standby copies wait for an idle host](deferring-standbys.md)
 - [A tenant stages large views ahead of the others](staging-ahead.md)
-- [A large step writes in parallel, to tables that are not partitioned](parallel-writes.md)
+- [A large step writes in parallel, to tables that are not partitioned](parallel-writes.md) (replaced)
 - [Joins a batch at a time](batch-joins.md)
 - [Packed tables, and no long pause](packed-tables.md)
 - [Join orders from measured sizes](join-orders.md)
-- [A large result is compressed, and divided by shard, where it is made](compressed-results.md)
+- [A large result is compressed, and divided by shard, where it is made](compressed-results.md) (partly replaced)
 - [An aggregate reads one relation, and what that costs inside a recursion](aggregates-over-one-relation.md)
 - [Subsumption: candidates, chosen rows, and ranks](subsumption.md)
 - [`min` and `max` keep lazy heaps](min-and-max.md)
 - [`cidr_contains` is an equality join on prefixes](joining-on-addresses.md)
-- [The dataflow keeps distincts and aggregates in tables, and joins and loops in differential dataflow](dataflow-operators.md)
-- [The dataflow holds every value as one word, counted where it is born](dataflow-words.md)
-- [A copy of a program on several machines](workers.md)
+- [The dataflow keeps distincts and aggregates in tables, and joins and loops in differential dataflow](dataflow-operators.md) (replaced)
+- [The dataflow holds every value as one word, counted where it is born](dataflow-words.md) (replaced)
+- [A copy of a program on several machines](workers.md) (replaced)
 
 ## Streams, nodes and hosts
 
@@ -108,17 +108,17 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [What the stores of blocks share, and the two ways to choose a copy](one-store-and-one-rule.md)
 - [Links that stand still for a moment](stalled-links.md)
 - [Leaving a node that is slow](slow-nodes.md)
-- [Being woken is the cost](wake-ups.md)
+- [Being woken is the cost](wake-ups.md) (partly replaced)
 - [Mailboxes in shared memory, and what else a cut cost](mailboxes.md)
 - [What 800 small processes keep, and whom a fan-in waits for](memory.md)
-- [Where the evaluators' bytes are](table-memory.md)
+- [Where the evaluators' bytes are](table-memory.md) (partly replaced)
 - [What each saving of wake-ups still buys](wake-ups-again.md)
 - [Programs are pinned again, and huge ones leave the C library's lock](pinning-and-the-allocator.md)
 - [How `up` starts, stops and is found](supervising-nodes.md)
 - [A node unpacks the network, and does not check it](nodes-get-a-packed-network.md)
-- [Placement is greedy, and logs go first](placement.md)
+- [Placement is greedy, and logs go first](placement.md) (partly replaced)
 - [Scaling out: fewer messages for each host, and placement by cost](scaling-out.md)
-- [Moving nodes: joining, draining, dead hosts and shards](moving-nodes.md)
+- [Moving nodes: joining, draining, dead hosts and shards](moving-nodes.md) (partly replaced)
 - [Producers and leaders move to the same zone, and waits grow with the round trip](zones-and-round-trips.md)
 - [What redirects and the leader's move buy once producers batch](redirects-with-batches.md)
 - [A Unix socket takes no files from strangers](files-from-strangers.md)
@@ -129,7 +129,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [A public view is held once, and each tenant copies only what it searches for](public-views.md)
 - [Explanations and previews are evaluated again, on an examiner](explanations.md)
 - [Reads: fresh, solved from their arguments, and in pages](reads.md)
-- [One spool for backlogs and histories](the-spool.md)
+- [One spool for backlogs and histories](the-spool.md) (partly replaced)
 - [What a gateway keeps of a watch](gateways-keep-nothing.md)
 - [The gateway's threads, and who goes first on them](gateway-threads.md)
 - [Tokens from a provider, the audit log, and metrics that Prometheus accepts](authentication-and-monitoring.md)
@@ -142,12 +142,12 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 
 - [One rule for limits: what was given up, and every test that went with it](one-rule-for-limits.md)
 - [What may end a query](evaluator-quotas.md)
-- [What a budget counts, and who fails](query-budgets.md)
+- [What a budget counts, and who fails](query-budgets.md) (partly replaced)
 - [Whether two copies charge a query the same](work-at-two-copies.md)
 - [A tenant's requests are paced, and not counted](pacing-tenants.md)
-- [Too many connections](too-many-connections.md)
-- [Weighing connections](weighing-connections.md)
-- [What one token can hoard](what-one-token-can-hoard.md)
+- [Too many connections](too-many-connections.md) (partly replaced)
+- [Weighing connections](weighing-connections.md) (replaced)
+- [What one token can hoard](what-one-token-can-hoard.md) (partly replaced)
 - [A long row stops no node](long-rows.md)
 - [Rows travel in parts](rows-in-parts.md)
 
@@ -207,7 +207,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Sending diffs and progress](sending-diffs.md)
 - [What holds up writes during the wide storm](writes-in-a-wide-storm.md)
 - [Trying to break rows in files, lasting diffs, shared plans and relays](breaking-files-shapes-and-relays.md)
-- [Cuts on demand, and no rests](cuts-on-demand.md)
+- [Cuts on demand, and no rests](cuts-on-demand.md) (partly replaced)
 - [The floor and the tail](the-floor-and-the-tail.md)
 - [A reader keeps its link to the copy that it leaves](kept-links.md)
 - [The pace and the balancer on many hosts](pace-and-balance-on-many-hosts.md)
@@ -224,8 +224,8 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [The first k of each group](the-first-k.md)
 - [An overflow in any expression is an error](overflowing-expressions.md)
 - [Sources that fall silent](silent-sources.md)
-- [Pairs: two replicas go on through their own restarts](pairs.md)
-- [Sinks](sinks.md)
+- [Pairs: two replicas go on through their own restarts](pairs.md) (replaced)
+- [Sinks](sinks.md) (partly replaced)
 - [Subscriptions as a sequence of watches](subscriptions.md)
 - [One tenant waits alone](tenants-apart.md)
 - [A program's large step on several cores](threads-within-a-program.md)
@@ -248,7 +248,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 
 - [The tests that changed in version 0.7](changed-tests-of-version-0.7.md)
 - [Comparing the replicas' rows](comparing-replicas.md)
-- [Hosts as witnesses](hosts-as-witnesses.md)
+- [Hosts as witnesses](hosts-as-witnesses.md) (partly replaced)
 - [A restart beside a dead mate](resuming-by-a-note.md)
 - [Dead hosts retire](retiring-hosts.md)
 - [The Postgres sink stages an event before it writes](sink-staging.md)
@@ -286,6 +286,8 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [A starved standby held the floor](a-starved-standby.md)
 - [Breaking images, the archive, tenants' writes and moving logs](breaking-images-archives-and-moves.md)
 - [Checks of images, the archive and scoped clears](checks-of-images-and-the-archive.md)
+- [Beside its peers](beside-its-peers.md)
+- [The benchmarks on the way to 0.8.0](figures-on-the-way-to-0.8.md)
 
 ## Bugs
 

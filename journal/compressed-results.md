@@ -1,5 +1,7 @@
 # A large result is compressed, and divided by shard, where it is made
 
+> **Partly replaced.** Large results now travel as [dictionary-coded columns](columnar-chunks.md).
+
 ## The problem
 Once [large steps wrote in parallel](parallel-writes.md), the deep storm still took 1.5 s and its restore 2.0 s, at scale 0.05 with the bank at full size.
 Samples of every process showed each program's own thread busy for 0.25 to 0.4 s at each hop. It wrote 85 MB to its disk, read that back for each reader that

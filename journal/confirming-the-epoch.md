@@ -1,5 +1,7 @@
 # A gateway asks whether its epoch is over
 
+> **Partly replaced.** `trust-disk`, which made this case, gave way to [`recover`](recover.md).
+
 ## The problem
 A gateway learns its epoch from whichever replica of the cut log it follows, and that may be the one that `trust-disk` gave
 up. A test left one replica and one evaluator behind, and started a gateway that heard cuts only from them. It resumed after a

@@ -1,5 +1,7 @@
 # A cursor names its history, and an answer is never behind one that was served
 
+> **Partly replaced.** A cluster no longer repairs a put-back in place: [history never goes back](history-never-goes-back.md).
+
 ## The problem
 A cold copy of the data folder was put back. The epoch was the same, so a cursor from after the copy passed its MAC, and its client
 kept a row that no longer existed. No replica can notice such a restore, since all three go back together. Terms, cut numbers and

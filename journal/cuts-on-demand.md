@@ -1,5 +1,7 @@
 # Cuts on demand, and no rests
 
+> **Partly replaced.** Under load, the pace now [follows `--wait`](a-beat-and-a-pace-by-load.md).
+
 ## The problem
 Of a median wait of 33 ms, 16 were the wait for a cut, and 5.3 the write's commit, though an fsync takes 0.2. [The pace](pace-of-cuts.md) and [the rests](wake-ups.md) had both been chosen to save CPU.
 

@@ -1,5 +1,7 @@
 # The dataflow keeps distincts and aggregates in tables, and joins and loops in differential dataflow
 
+> **Replaced.** The second engine is gone. Programs [run on delta rules](programs-on-delta-rules.md), [on workers too](workers-in-parts.md).
+
 **Problem.** A small change must cost by the change. Differential dataflow's `reduce` goes over the whole group of a changed
 key. The rules by hand in bench/peer key a loop's distinct by the next join's key, which saves an index, but one new row
 at a hub then costs the whole hub. Keyed by the whole row, it takes three indexes for each recursive relation. `min` and `max`

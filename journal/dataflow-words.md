@@ -1,5 +1,7 @@
 # The dataflow holds every value as one word, counted where it is born
 
+> **Replaced.** The second engine is gone. Programs [run on delta rules](programs-on-delta-rules.md), [on workers too](workers-in-parts.md).
+
 **Problem.** Differential dataflow sorts and merges by type, and a program's types are known only at run time.
 The prototype `rows` found that the width of a row decides what a storm costs (`[u32; 3]` 1.4 times native tuples,
 `[u64; 4]` 2.4, boxed rows 3.5), and its interner never frees.

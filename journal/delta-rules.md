@@ -1,5 +1,7 @@
 # Delta rules that are fast enough for storms
 
+> **Partly replaced.** Joins now run [a batch at a time](batch-joins.md), on [packed tables](packed-tables.md).
+
 ## The problem
 The first design gives programs to differential dataflow for one reason: the delta rules of the prototype `queries_lean` took
 28 to 31 s for the storm, against 10 to 12 s. But a dataflow's cost follows the pace of cuts, and that pace is most of a

@@ -1,5 +1,7 @@
 # The two evaluators beside the rules by hand
 
+> **Partly replaced.** Only the delta rules are left, as [the second engine was removed](workers-in-parts.md).
+
     cargo build --release -p cutwater-bench
     target/release/cutwater-bench WORKLOAD [--engine delta|dataflow] [--cuts-per-second 10] [--counts] [--no-queries]
     peer WORKLOAD --split --tick-ms 100 --counts          # bench/peer

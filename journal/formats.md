@@ -1,5 +1,7 @@
 # Data and peers of another format
 
+> **Partly replaced.** A build now [speaks one format, with tagged fields](one-spoken-format.md).
+
 ## The problem
 The budget for saved answers added a field to the registry's snapshot and one to its entries. A review then started the new build on the folder of an
 older one, which had two queries, an acknowledgement and a saved answer. Each log server found that it could not decode its snapshot, took that for damage,

@@ -1,5 +1,7 @@
 # Hosts as witnesses
 
+> **Partly replaced.** A dead host is no longer awaited once it has [retired](retiring-hosts.md).
+
 **The problem.** In bugs [295](bugs/bug-295-running-hosts-are-no-witnesses.md) and [261](bugs/bug-261-a-moved-server-is-no-witness.md), every log server in the roll call had gone back or was behind. Another host knew better, and was not asked.
 
 **The rule.** Each host keeps the latest cut that it has seen. Its supervisor is told of one at each heartbeat, and its gateway notes each that it may serve.

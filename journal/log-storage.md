@@ -1,5 +1,7 @@
 # How a log server lays out its disk
 
+> **Partly replaced.** A source's rows are now [in files, with snapshots near the head](rows-on-disk.md).
+
 ## The problem
 A server holds 62 logs and must keep ten minutes of them: 5 million entries at the reference load, 24 million at 40,000
 transactions a second. One fsync must serve all logs, and a restart or a follower must be able to read one log quickly.

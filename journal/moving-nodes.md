@@ -1,5 +1,7 @@
 # Moving nodes: joining, draining, dead hosts and shards
 
+> **Partly replaced.** A node that moves now [copies another's files](handovers.md), and dead hosts [retire](retiring-hosts.md).
+
 ## The problem
 The layout was fixed at the first start. A dead host left its programs with one copy until a machine of the same name came, and added
 machines did nothing until all hosts restarted.

@@ -1,5 +1,7 @@
 # When writes are refused
 
+> **Partly replaced.** An overload is still found in this way, but only [its own sources are throttled](throttling-sources.md).
+
 **The question.** Past its capacity the cluster should answer `503`, keep its memory and lag bounded, and recover by itself.
 `bench/overload --seconds 6 20 50` tries that under the audit: the reference workload at scale 0.05, twenty times as fast
 for 20 s, with all 174 programs and evaluators on one core, which here other work shared too.

@@ -1,5 +1,7 @@
 # A fixed pace of cuts, set by the size of the network
 
+> **Replaced.** The pace is no longer fixed: see [cuts on demand](cuts-on-demand.md), and [a pace by the load](a-beat-and-a-pace-by-load.md).
+
 ## The problem
 A write waits for the next cut, and the audit times a cut from its *oldest* write. So the time between two cuts is added to
 nearly every diff in full. But a cut costs about 42 ms of CPU over the 400 programs, whatever it holds.

@@ -1,5 +1,7 @@
 # Pairs: two replicas go on through their own restarts
 
+> **Replaced.** A server now [resumes by a note in memory](resuming-by-a-note.md).
+
 Pairs were in 0.6.0 alone. They were removed for bugs [294](bugs/bug-294-a-pair-that-has-gone-back.md) and [320](bugs/bug-320-a-sound-majority-waits-for-a-pair.md), with their model and their tests.
 
 ## Why they were removed

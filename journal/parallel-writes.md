@@ -1,5 +1,7 @@
 # A large step writes in parallel, to tables that are not partitioned
 
+> **Replaced.** These threads went with [the batch engine](batch-joins.md), and [others](threads-within-a-program.md) took their place.
+
 ## The problem
 After [storms.md](storms.md), six lanes searched side by side, but one thread made the records, linked the indexes and counted. On eight
 cores `tc/g5k` took 9.6 s and `sg/g2k` 5.4 s, where FlowLog took 4.9 and 1.6 s. In a profile of `tc`, that one thread's functions came to a

@@ -1,5 +1,7 @@
 # Placement is greedy, and logs go first
 
+> **Partly replaced.** Programs are now [placed by the graph](placement-by-the-graph.md), and logs [can move](moving-logs.md).
+
 **Problem.** Each host works out the layout alone, and all must agree. Siblings belong on different hosts and zones, heavy
 nodes apart, and a log must never be parted from its data: a log server that starts without it looks like one whose disk was
 lost.

@@ -1,5 +1,7 @@
 # What a budget counts, and who fails
 
+> **Partly replaced.** Most of these mechanisms gave way to [fixed quotas](evaluator-quotas.md).
+
 ## The problem
 A runaway must end within two minutes, and before it fills the machine. A query that is fine must never fail: not for a storm,
 not for a long life, not for a restart, and not for its neighbour's sake.

@@ -1,5 +1,7 @@
 # The recovery rule over real links, and the way out of it
 
+> **Partly replaced.** `trust-disk` gave way to [`recover`](recover.md).
+
 ## A link is a life
 The prototype `raft_rejoin` fences off a replica's earlier lives by numbering them, and expected a real transport to need a
 nonce in a handshake. It turned out to need none. A link joins one life to one life and never opens again, so it is enough to

@@ -1,5 +1,7 @@
 # Upgrading one host at a time
 
+> **Partly replaced.** The gate on the format stays, but a build now [speaks one format, with tagged fields](one-spoken-format.md).
+
 **The problem.** The fingerprint of a link covered the format, so two builds refused each other, and all hosts had to stop together. From its first
 start a new build wrote its own format, so there was no way back.
 

@@ -1,5 +1,7 @@
 # Room for snapshots
 
+> **Replaced.** The forecast gave way to [one low watermark](quotas-and-the-low-watermark.md).
+
 ## The problem
 A log server kept room for writing its snapshots anew, at the size that they had. A check on real processes had one source insert 456 MiB within one retention, on disks of 1,000 MiB.
 The snapshots were still empty, so nothing was refused until the archive and the stream had the disk. When the floor rose, all three servers died of a full disk, and again at each start.

@@ -1,5 +1,7 @@
 # Saved answers
 
+> **Partly replaced.** The shares of room gave way to [fixed quotas](quotas-and-the-low-watermark.md), and the rules for saving to [pins](pins.md).
+
 ## The problem
 When the floor passes an acknowledged cursor, the answer there is saved in the registry. It was kept row by row, as rows of the registry's stream, and
 on any disk. One tenant could so harm all others in two ways. Both were tried on real processes, with a retention of 3 s, while a second tenant

@@ -1,5 +1,7 @@
 # Sinks
 
+> **Partly replaced.** The Postgres sink now [stages an event before it writes](sink-staging.md).
+
 ## The problem
 
 Each team had to write the last step itself: store a cursor with each action, resume, fail over. A sink has to make each diff take effect once, add at most 20 ms, and carry millions of rows in one transaction in bounded memory.

@@ -1,5 +1,7 @@
 # Storms: overlap the hops, and spread the reading
 
+> **Partly replaced.** Its threads went with [the batch engine](batch-joins.md), and [others](threads-within-a-program.md) took their place.
+
 ## The problem
 At scale 1 the storm's last diff took 5.0 s and the restore's 6.2 s, where the aim is 2. Deleting one route retracts 2.25 million
 rows, 85 MB, at each of three programs and at the bank's query.

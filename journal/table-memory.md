@@ -1,5 +1,7 @@
 # Where the evaluators' bytes are
 
+> **Partly replaced.** Tables are now [packed](packed-tables.md).
+
 ## The problem
 `ledger` with its storm peaked at 14.7 GiB, and the aim was 12. To see why, the workload was played through the evaluators alone, in one
 process (the former `crates/bench`, patched to add up every table's parts). MiB for one copy, at the end of 15 s without a storm:

@@ -1,5 +1,7 @@
 # The run-up to a cut, and what made the tail
 
+> **Partly replaced.** The run-up itself [was removed](wake-ups-again.md).
+
 ## The problem
 The p99 had stood at about 45 ms for some time, and a faster pace bought 1 ms for a sixth of a core. Profiles were flat. So each role noted when each cut passed it,
 and the notes were joined with the audit's record. Milliseconds of one run of 20 s at scale 1 (79142c9 with the notes added), on a machine that ran nothing else:

@@ -1,5 +1,7 @@
 # One spool for backlogs and histories
 
+> **Partly replaced.** Histories are now [sorted runs that outlive the process](diffs-that-outlive-the-process.md).
+
 ## The problem
 While a view lags for 240 s, its readers' rows of all other views pile up, and the node may grow by no more than 64 MiB.
 Every answer's diffs are kept for the retention, for resumes, slow readers and answers at past cuts. Both are thousands of

@@ -1,5 +1,7 @@
 # Too many connections
 
+> **Partly replaced.** Connections are no longer ranked and evicted: see [one rule for limits](one-rule-for-limits.md).
+
 **The problem.** At scale 6 both gateways ran out of open files, and writers' new connections got no answer. Anybody could have done the
 same without a token, by connecting and waiting. That breaks promises 6 and 7. `crates/cutwater/tests/cluster/floods.rs` runs a cluster
 with 512 files a process and opens 1,024 connections, and all four of its tests failed: three got no answer within 30 s.

@@ -1,5 +1,7 @@
 # Being woken is the cost
 
+> **Partly replaced.** The rests [were removed](cuts-on-demand.md).
+
 ## The problem
 With programs on delta rules and Unix sockets within a host, the full load at 52 cuts a second had a p99 of 53 ms. But it took
 13.9 cores, where the aim is five times the peer's 1.3. In profiles half of all time was in the kernel, and the two largest

@@ -1,5 +1,7 @@
 # Weighing connections
 
+> **Replaced.** Connections are no longer weighed: see [one rule for limits](one-rule-for-limits.md).
+
 **The problem.** A gateway took as many connections as it had files for, and each could make it hold a head of 128 KiB, a body of 256 KiB, and
 megabytes in the kernel. So anybody could exhaust its memory, and one source could keep the whole budget for large bodies from the others.
 

@@ -1,5 +1,7 @@
 # What one token can hoard
 
+> **Partly replaced.** Its rations gave way to [fixed quotas and capacities](one-rule-for-limits.md).
+
 ## The problem
 Most limits count things: pieces, pages, queries, requests. Where one thing can be very large, a count bounds no memory. Each of these was
 tried on a cluster of real processes with one source and one view, by one token. The figures are peaks of resident memory, of single runs.

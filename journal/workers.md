@@ -1,5 +1,7 @@
 # A copy of a program on several machines
 
+> **Replaced.** Workers now run delta rules, and [exchange nothing](workers-in-parts.md).
+
 ## The problem
 One copy of a program had to fit one machine. The plan was to run such a program on differential dataflow, as N processes "on timely's own cluster".
 
