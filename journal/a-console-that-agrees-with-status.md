@@ -35,6 +35,14 @@ It also gives the columns and the parameters. The page had found those by regula
 A watched answer is whole in the page anyway, so it is sorted there. `read` with `order` would have paged at the gateway, but a page would then be of another cut than
 the changes beside it, and its first sort delays the tenant's diffs. A query with parameters has no other way, and uses it.
 
+The first version sorted all rows again at each diff, on the guess that rows which are in order already cost little. A diff now finds its rows by binary search.
+These are the times in Chromium for five diffs of one insert and one delete, in one run on a busy machine:
+
+| rows | sorting again | binary search |
+|---|---|---|
+| 40,000 | 9 to 49 ms | 1 to 16 ms |
+| 400,000 | 181 to 241 ms | 2 to 3 ms |
+
 ## Drafts
 
 They are in `localStorage`, under their subject, so that they outlast a token and a closed tab. A prompt before leaving was the alternative, but it cannot

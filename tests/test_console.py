@@ -474,7 +474,8 @@ def test_the_page_outlasts_a_gateway_that_is_down_and_follows_what_others_change
 def test_a_large_answer_is_in_sorted_pages_and_is_one_stop_for_tab(page, demo):
     rules = """.decl q(n: number, subnet: symbol) .output q
         q(n * 7919 % 40000, "") :- n = range(0, 40000).
-        q(-1, vm) :- exposed(_, vm, 5432)."""
+        q(-1, vm) :- exposed(_, vm, 5432).
+        q(n, vm) :- exposed(_, vm, 7), n = range(39800, 40000)."""
     demo.client("tenant:acme").add_query("a", rules)
     page.goto(f"{demo.gateways[0]}/console/#token={demo.token('tenant:acme')}")
     numbers, rows = page.locator("#answer td.number"), page.locator("#answer tbody tr")
@@ -486,6 +487,13 @@ def test_a_large_answer_is_in_sorted_pages_and_is_one_stop_for_tab(page, demo):
 
     page.get_by_role("button", name="n", exact=True).press("Enter")
     expect(numbers.first).to_have_text("39999")
+    port = {"listens": [("acme", "web-1", 7)]}
+    demo.client("source:policy").producer("policy").write(insert={"allow": [("acme", "edge", 7)]})
+    demo.infra().write(insert=port)
+    expect(numbers).to_have_text([str(39999 - n // 2) for n in range(200)])
+    demo.infra().write(delete=port)
+    expect(numbers).to_have_text([str(39999 - n) for n in range(200)])
+
     for key in "Tab", "Tab", "ArrowDown":
         page.keyboard.press(key)
     expect(rows.nth(1)).to_be_focused()

@@ -52,7 +52,7 @@ export async function startNetwork() {
   useArrowKeys(find("#host-list"));
   for (; ; await sleep(POLL_INTERVAL_MS)) {
     if (status && document.hidden) continue;
-    const timer = setTimeout(() => showSilence("the gateway is slow to answer"), SILENT_MS);
+    const timer = setTimeout(() => find("#network.stale") || showSilence("the gateway is slow to answer"), SILENT_MS);
     try {
       status = await read("status", { timeout: REQUEST_TIMEOUT_MS });
     } catch (error) {

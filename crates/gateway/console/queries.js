@@ -215,8 +215,8 @@ const register = withErrorDisplay(async () => {
   try {
     await put(nameField.value);
   } catch (error) {
-    if (!["query_conflict", "query_failed"].includes(error.code)) throw error;
-    const reason = "A query of this name has other rules, or has failed. Its subscriptions will get the new answer in its place. ";
+    if (error.code !== "query_conflict") throw error;
+    const reason = "A query of this name has other rules. Its subscriptions will get the new answer in its place. ";
     confirmAction("Replace", reason, (name) => put(name, { replace: true }));
   }
 });

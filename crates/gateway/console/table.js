@@ -1,10 +1,11 @@
 // The table of an answer: its head, one sorted page of its rows, and the buttons to the other pages.
 
-import { toJson } from "./api.js";
 import { activated, find, html, pluralize } from "./dom.js";
 import { showName } from "./values.js";
 
 export const PAGE_ROWS = 200;
+/** For a larger change, one pass over all rows is quicker than a move for each. */
+const MAX_SPLICED_ROWS = 100;
 
 export const showCount = (count) => count.toLocaleString("en");
 
@@ -60,20 +61,31 @@ export function drawPager(note, previous, next) {
 
 /** A table of a whole answer, which is sorted, filtered and paged here. Gives a function that takes each change of it. */
 export function startTable(columns, open) {
-  const entries = new Map();
   let [sorted, page] = [[], 0];
   const turnTo = (wanted) => {
     page = wanted;
     show();
   };
-  const order = drawHead(columns, () => turnTo(0));
+  const order = drawHead(columns, () => {
+    sorted.sort(compare);
+    turnTo(0);
+  });
   const compare = ({ row: a }, { row: b }) => {
     const column = a[order.column] !== b[order.column] ? order.column : a.findIndex((value, i) => value !== b[i]);
+    if (column < 0) return 0;
     return a[column] < b[column] === (order.isDescending && column === order.column) ? 1 : -1;
   };
+  /** The index at which a row is, or belongs. */
+  const placeOf = (row) => {
+    let [low, high] = [0, sorted.length];
+    while (low < high) {
+      const middle = (low + high) >> 1;
+      if (compare(sorted[middle], { row }) < 0) low = middle + 1;
+      else high = middle;
+    }
+    return low;
+  };
   const show = () => {
-    // Between two changes most rows are in order already, so this takes about one pass.
-    sorted.sort(compare);
     const words = find("#filter").value.toLowerCase().split(/\s+/).filter(Boolean);
     const hasWord = (row, word) => row.some((value) => String(value).toLowerCase().includes(word));
     const matching = words.length ? sorted.filter(({ row }) => words.every((word) => hasWord(row, word))) : sorted;
@@ -89,16 +101,13 @@ export function startTable(columns, open) {
   };
   Object.assign(find("#filter"), { hidden: false, oninput: () => turnTo(0) });
   return (change, isSnapshot) => {
-    if (isSnapshot) {
-      entries.clear();
-      sorted = [];
-    }
-    const gone = new Set(change.delete.map((row) => entries.get(toJson(row))));
-    for (const row of change.delete) entries.delete(toJson(row));
-    if (gone.size) sorted = sorted.filter((entry) => !gone.has(entry));
-    for (const row of change.insert) {
-      sorted.push({ row });
-      entries.set(toJson(row), sorted.at(-1));
+    if (isSnapshot) sorted = [];
+    if (change.delete.length + change.insert.length <= MAX_SPLICED_ROWS) {
+      for (const row of change.delete) sorted.splice(placeOf(row), 1);
+      for (const row of change.insert) sorted.splice(placeOf(row), 0, { row });
+    } else {
+      const gone = new Set(change.delete.map(placeOf));
+      sorted = [...sorted.filter((_, i) => !gone.has(i)), ...change.insert.map((row) => ({ row }))].sort(compare);
     }
     show();
   };
