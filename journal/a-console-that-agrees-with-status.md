@@ -30,6 +30,9 @@ The list of queries was fetched once, as it may have a million. It is now fetche
 That is too seldom for the open query, whose columns must fit its rows, so `GET /v1/queries/{name}` is new, and is polled every 2 s.
 It also gives the columns and the parameters. The page had found those by regular expressions, which took a subtype of `number` for a symbol.
 
+A wrong guess: that aborting a request keeps its response from the page. One whose body has come whole is still given. So a test that chose a tenant at once
+was left, in one run, with no query open. Holding back the operator's own list showed that it was then taken for the tenant's. Each body is now checked against its signal.
+
 ## Pages
 
 A watched answer is whole in the page anyway, so it is sorted there. `read` with `order` would have paged at the gateway, but a page would then be of another cut than

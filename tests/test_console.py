@@ -570,3 +570,19 @@ def test_a_lost_host_its_moves_and_the_archive_are_seen_through_nginx(browser):
         cluster.crash(1)
         for notice in "#answer-problem", "#cluster-problem":
             expect(page.locator(notice)).to_contain_text("502 Bad Gateway")
+
+
+def test_a_list_that_is_read_just_as_the_tenant_changes_is_not_shown(page, demo):
+    page.add_init_script("""const { text } = Response.prototype;
+        Response.prototype.text = async function () {
+          const body = await text.call(this);
+          if (this.url.endsWith("/v1/queries")) await new Promise((resolve) => (window.release = resolve));
+          return body;
+        };""")
+    page.goto(demo.console)
+    page.get_by_role("link", name="Queries").click()
+    page.wait_for_function("() => 'release' in window")
+    page.route("**/v1/views?tenant=acme", lambda route: (page.evaluate("release()"), route.continue_()), times=1)
+    demo.client("tenant:acme").add_query("a", ".decl q(n: number) .output q q(1).")
+    page.get_by_role("combobox", name="Tenant").select_option("acme")
+    expect(page.locator("#answer td")).to_have_text(["1"])

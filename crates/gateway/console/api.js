@@ -73,9 +73,16 @@ export async function request(method, path, { body, signal, timeout = REQUEST_TI
   throw status >= 500 ? new Error(problem.detail) : new Refusal(problem);
 }
 
-export const read = async (path, options) => (await request("GET", path, options)).json();
+/** A response's whole body. One that was whole already when its signal came is not given either. */
+export async function fetchText(method, path, options) {
+  const text = await (await request(method, path, options)).text();
+  options?.signal?.throwIfAborted();
+  return text;
+}
 
-const post = async (path, body, signal) => parse(await (await request("POST", path, { body: toJson(body), signal })).text());
+export const read = async (path, options) => JSON.parse(await fetchText("GET", path, options));
+
+const post = async (path, body, signal) => parse(await fetchText("POST", path, { body: toJson(body), signal }));
 
 /** Changes a query at its name's present version, so that an attempt that arrives late undoes no later one. */
 export async function changeQuery(method, name, body, parameters = {}) {
@@ -83,7 +90,7 @@ export async function changeQuery(method, name, body, parameters = {}) {
   const { version } = await read(`${path}/version`);
   try {
     const target = `${path}?${new URLSearchParams({ version, ...parameters })}`;
-    const answer = await (await request(method, target, { body })).text();
+    const answer = await fetchText(method, target, { body });
     return answer ? JSON.parse(answer).warnings : [];
   } catch (error) {
     if (error instanceof Refusal) throw error;

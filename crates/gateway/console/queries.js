@@ -1,7 +1,7 @@
 // The queries page: choosing, writing, registering, replacing and deleting a query.
 
 import { askOnce, clearAnswer, watchAnswer } from "./answer.js";
-import { changeQuery, queryPath, read, request, scoped, signOut, sleep, subject, viewed } from "./api.js";
+import { changeQuery, fetchText, queryPath, read, scoped, signOut, sleep, subject, viewed } from "./api.js";
 import { capitalize, find, html, refill, say, useArrowKeys } from "./dom.js";
 import { dropDraft, listDrafts, saveDraft } from "./drafts.js";
 import { markErrors, rules, setRules, startEditor } from "./editor.js";
@@ -65,7 +65,7 @@ async function keepListing(signal) {
       const before = queries;
       const views = await read(scoped("views"), { signal });
       refill(find("#view-list"), views.map(drawView));
-      const text = await (await request("GET", scoped("queries"), { signal, timeout: null })).text();
+      const text = await fetchText("GET", scoped("queries"), { signal, timeout: null });
       // A change that was made here meanwhile may be missing from it.
       if (before && before !== queries) continue;
       [queries, pause] = [JSON.parse(text), text.length / LISTED_BYTES_PER_MS];
