@@ -288,6 +288,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Checks of images, the archive and scoped clears](checks-of-images-and-the-archive.md)
 - [Beside its peers](beside-its-peers.md)
 - [The benchmarks on the way to 0.8.0](figures-on-the-way-to-0.8.md)
+- [The manual, from its invariants](the-manual-from-its-invariants.md)
 
 ## Bugs
 

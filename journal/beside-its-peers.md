@@ -58,3 +58,54 @@ Each subscriber had four queries, none of them recursive, and every final answer
 
 Treat these figures as rough. A window lasted 15 s, each limit rests on one window, and other work shared the disk. Many small subscribers are Zero's worst case, and it ran as one node though it is meant to scale by adding more.
 On the other hand, only Cutwater paid for replication.
+
+## Earlier figures of bench/engines
+
+These stood in that folder's README until f1daa300.
+
+Wall seconds for `auction` with two million bids, on a quiet EPYC at 8cd90322: the least and most of three runs, and of six for the peer. 9bebeb89 is in brackets.
+
+| | threads | Cutwater | differential dataflow |
+|---|---|---|---|
+| the load | 1 | 0.83 to 0.92 (1.81 to 1.99) | 0.83 to 1.37 |
+| | 4 | 0.75 to 0.82 (1.72 to 1.90) | 0.26 to 0.55 |
+| 4 steps of 100,000 updates | 1 | 0.32 to 0.42 (0.95 to 1.13) | 0.98 to 1.37 |
+| | 4 | 0.36 to 0.42 (0.86 to 0.91) | 0.33 to 0.49 |
+| 100 steps of 1,000 | 1 | 0.15 to 0.19 (0.31 to 0.38) | 0.61 to 0.77 |
+| peak MiB | 1 | 238 to 244 (309 to 334) | 250 to 266 |
+
+Threads gain next to nothing here: one index and the heaps of `max` are each built by one thread.
+
+### The evaluator alone, at a74bbfb8
+`cargo run --release -p cutwater-tenant --example program -- programs/tc.dl WORK/data/g2k` gives CPU time on one thread, without parsing. FlowLog's is of its whole process, with parsing.
+These are the least and most of two runs on a busy machine, with d6bc2756 in brackets.
+
+| | from scratch, s | FlowLog, s | one fact, mean µs | 1% of the facts, ms |
+|---|---|---|---|---|
+| `tc/g2k` | 1.5 to 1.7 (3.0 to 3.6) | 4.2 | 490 to 520 (1,430 to 1,490) | 26 to 28 (108 to 120) |
+| `sg/g2k` | 3.0 to 4.2 (6.9) | 8.0 | 720 to 1,020 (1,770) | 49 to 66 (143) |
+| `sssp/grid` | 0.25 (0.40 to 0.62) | 1.9 | 180 to 190 (210 to 320) | 360 to 390 (800 to 930) |
+| `cc/peers` | 0.16 to 0.20 (0.34) | 0.52 | 4.9 to 6.8 (4.8 to 7.3) | 2.6 to 4.0 (6.8 to 7.7) |
+| `least/rmat20` | 1.3 to 1.7 (1.8 to 2.1) | 2.9 | 4.2 to 4.6 (3.0 to 3.9) | 42 to 43 (78 to 80) |
+| `reach/rmat20` | 2.2 to 2.8 (6.8) | 3.5 | 4.3 to 5.9 (3.9) | 49 to 51 (126) |
+
+### Least values, at 48af178
+CPU time on one core: Cutwater's, and then FlowLog's. From scratch it is the best of three runs, and an update is the mean of deleting and inserting.
+
+| | from scratch, s | one fact, ms | 1% of the facts, s |
+|---|---|---|---|
+| `sssp/grid` | 0.38; 1.91 | 0.43; 44 | 0.51; unfinished |
+| `cc/peers` | 0.22; 0.52 | 0.10; 0.66 | 0.006; 0.89 |
+| `least/rmat20` | 2.57; 2.16 | 0.052; 0.085 | 0.046; 0.32 |
+
+From scratch Cutwater takes about twice the memory, as it keeps what deletions need and FlowLog's batch engine does not.
+
+### 0eeeddd, over FlowLog
+On these and on real graphs, on a busy machine, so a factor under 2 is noise.
+
+| | | |
+|---|---|---|
+| updates of one fact; of 1% (13 cases) | 0.15; 0.21 times the CPU | well ahead: keep it so |
+| from scratch, one thread (9 cases) | 0.96 times the CPU | datatoad, interpreted and columnar, takes 0.4 of ours |
+| the same, eight cores | 1.6 times the wall time | we gain 0.8 to 2.3 times from them, FlowLog 4 to 6 |
+| `sg` on a graph with hubs | 10 times | a join of three keeps no projected middle; `sg_split` does it by hand |
