@@ -231,7 +231,7 @@ impl RunNode {
                 let options = Options {
                     secrets,
                     tls: flags.tls(),
-                    identity_provider: flags.identity_provider(),
+                    identity_providers: flags.identity_providers()?,
                     retention: settings.for_logs(false).retention,
                     beat: settings.for_logs(false).beat(),
                     audit_file: flags.audit_file(),

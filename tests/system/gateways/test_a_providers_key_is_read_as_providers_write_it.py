@@ -1,39 +1,28 @@
 """A provider may write its RSA key with a leading zero or padding, and mean something else by `subscription`."""
 
-import base64
 import json
-import subprocess
 import time
 
 import httpx
 import pytest
 from harness import Cluster, eventually
+from harness.identity import SigningKey, encoded
 from harness.sinks import FILES
 
 FLAGS = "--oidc-issuer", "https://id.invalid", "--oidc-audience", "cutwater", "--oidc-subject-claim", "cutwater"
 
 
-def encoded(data):
-    return base64.urlsafe_b64encode(data).rstrip(b"=").decode()
-
-
-def openssl(*words, **how):
-    return subprocess.run(["openssl", *words], check=True, capture_output=True, **how).stdout
-
-
 @pytest.mark.bug(566)
 @pytest.mark.parametrize("case", ["zero", "padding", "object", "renamed"])
 def test_a_providers_key_is_read_as_providers_write_it(case, tmp_path):
-    openssl("genrsa", "-out", key := tmp_path / "key", "2048")
-    modulus = bytes.fromhex(openssl("rsa", "-in", key, "-noout", "-modulus").decode().split("=")[1])
+    modulus = (key := SigningKey(tmp_path / "key")).modulus
     n = {"zero": encoded(b"\0" + modulus), "padding": encoded(modulus) + "=="}.get(case, encoded(modulus))
     keys = [{"kty": "RSA", "kid": kid, "e": "AQAB", "n": n} for kid, n in [("a", n), ("other", encoded(modulus))]]
     (jwks := tmp_path / "jwks.json").write_text(json.dumps({"keys": keys}))
     claims = {"iss": FLAGS[1], "aud": "cutwater", "cutwater": "tenant:acme", "exp": int(time.time()) + 600}
     claims["subscription"] = {"object": {"plan": "pro"}, "renamed": "pro"}.get(case)
     flags = ("--oidc-subscription-claim", "reads") if case == "renamed" else ()
-    signed = ".".join(encoded(json.dumps(part).encode()) for part in ({"alg": "RS256", "kid": "a"}, claims))
-    token = signed + "." + encoded(openssl("dgst", "-sha256", "-sign", key, input=signed.encode()))
+    token = key.sign(claims)
     with Cluster(FILES, *FLAGS, *flags, "--oidc-jwks", jwks) as cluster:
         headers = {"Authorization": f"Bearer {token}"}
 

@@ -62,7 +62,7 @@ use self::{
     limits::{Accounts, ConnectionLimiter},
     listener::Listener,
     metrics::Metrics,
-    oidc::OidcVerifier,
+    oidc::Providers,
     redirects::Redirector,
     role_handle::{RoleDriver, RoleHandle},
 };
@@ -80,8 +80,8 @@ pub struct Options {
     pub secrets: Secrets,
     /// With this, it serves HTTPS.
     pub tls: Option<Tls>,
-    /// With this, it also accepts that provider's tokens.
-    pub identity_provider: Option<IdentityProvider>,
+    /// It also accepts the tokens of these providers.
+    pub identity_providers: Vec<IdentityProvider>,
     /// With this, it keeps an audit log.
     pub audit_file: Option<AuditFile>,
     /// The node's folder, which holds nothing but a copy of the identity provider's keys.
@@ -108,7 +108,7 @@ struct AppState {
     accounts: Arc<Accounts>,
     /// Only this thread takes the lock.
     verifier: Mutex<Verifier>,
-    oidc: Option<Arc<OidcVerifier>>,
+    oidc: Option<Arc<Providers>>,
     role: RoleHandle,
     cursors: CursorKey,
     headers: HeaderEncoders,
@@ -149,8 +149,8 @@ pub fn serve(
     let accounts = Arc::new(Accounts::new(&network, network.limits.gateway_connections));
     accounts.reserve_files(gateway.catalog());
     let mut driver = RoleDriver::new(gateway, accounts.clone(), options.witness.clone());
-    let start_oidc = |provider| OidcVerifier::start(provider, &options.dir, &metrics).map(Arc::new);
-    let oidc = options.identity_provider.clone().map(start_oidc).transpose()?;
+    let start_oidc = || Providers::start(&options.identity_providers, &options.dir, &metrics).map(Arc::new);
+    let oidc = (!options.identity_providers.is_empty()).then(start_oidc).transpose()?;
     let start_audit_log = |file| AuditLog::start(file, layout.node(me).name.clone(), &metrics);
     let audit_log = options.audit_file.clone().map(start_audit_log).transpose()?;
     let mut threads = Vec::new();

@@ -101,7 +101,7 @@ fn run(network: Arc<Network>, layout: Arc<Layout>, me: NodeId, dir: &Path, tls: 
                 retention: Duration::from_secs(600),
                 secrets: Secrets::only(SECRET),
                 tls: Some(tls),
-                identity_provider: None,
+                identity_providers: Vec::new(),
                 audit_file: None,
                 beat: Duration::from_millis(4),
                 witness: std::sync::Arc::new(NoWitness),

@@ -33,10 +33,14 @@ pub(super) enum Rejection {
         "the token must be a JWT with `exp`, from the identity provider or signed HS256 with this cluster's secret"
     )]
     Invalid,
-    #[error("the token's `iss` is not this cluster's identity provider")]
+    #[error("the token's `alg` is {0}; this cluster takes RSA, ES256, ES384 and EdDSA")]
+    Unsupported(String),
+    #[error("the token's `iss` is no identity provider of this cluster")]
     Issuer,
-    #[error("the token's `aud` does not name this cluster")]
-    Audience,
+    #[error("the token's `{0}` does not name this cluster")]
+    Audience(String),
+    #[error("the token's `{0}` must be a number of seconds")]
+    Time(String),
     #[error("the token's `alg` is not that of the identity provider's key")]
     Algorithm,
     #[error("the token's key is not one of the identity provider's")]
@@ -115,7 +119,7 @@ impl KeySet {
     /// The claims of a token whose signature, issuer and audience are right.
     fn decode(&self, provider: &IdentityProvider, token: &[u8]) -> Result<Value, Rejection> {
         // What is not verified yet is used only to choose a key, and to refuse.
-        let unverified = insecure_decode::<Value>(token).map_err(|_| Rejection::Invalid)?;
+        let unverified = insecure_decode::<Value>(token).map_err(|_| why_unreadable(token))?;
         let (algorithm, id) = (unverified.header.alg, unverified.header.kid);
         if algorithm.family() == AlgorithmFamily::Hmac {
             return Err(Rejection::Invalid);
@@ -154,19 +158,47 @@ impl Key {
             return Err(Rejection::Algorithm);
         }
         let mut validation = Validation::new(algorithm);
-        validation.set_required_spec_claims(&["iss", "aud"]);
+        validation.set_required_spec_claims(&["iss"]);
         validation.set_issuer(&[&provider.issuer]);
-        validation.set_audience(&[&provider.audience]);
+        validation.validate_aud = false;
         (validation.validate_exp, validation.validate_nbf, validation.leeway) =
             (false, true, UNKNOWN_PROVIDER_LEAD.as_secs());
         let decoded = jsonwebtoken::decode(token, &self.public, &validation).map_err(|error| match error.kind() {
             ErrorKind::InvalidSignature => Rejection::Signature,
-            ErrorKind::InvalidAudience => Rejection::Audience,
-            ErrorKind::MissingRequiredClaim(claim) if claim == "aud" => Rejection::Audience,
+            ErrorKind::InvalidClaimFormat(claim) => Rejection::Time(claim.clone()),
             ErrorKind::ImmatureSignature => Rejection::NotYetValid,
             _ => Rejection::Invalid,
         })?;
-        Ok(decoded.claims)
+        let is_named = match claim(&decoded.claims, &provider.audience_claim) {
+            Value::Array(all) => all.iter().all(Value::is_string) && all.iter().any(|one| *one == provider.audience),
+            one => *one == provider.audience,
+        };
+        if is_named { Ok(decoded.claims) } else { Err(Rejection::Audience(provider.audience_claim.clone())) }
+    }
+}
+
+/// The library cannot read a token whose algorithm it lacks.
+fn why_unreadable(token: &[u8]) -> Rejection {
+    let algorithm = || {
+        let header = BASE64_URL_SAFE_NO_PAD.decode(token.split(|&byte| byte == b'.').next()?).ok()?;
+        let header: Value = serde_json::from_slice(&header).ok()?;
+        ["ES512", "ES256K", "Ed25519", "Ed448"].into_iter().find(|&name| header["alg"] == name)
+    };
+    algorithm().map_or(Rejection::Invalid, |name| Rejection::Unsupported(name.to_owned()))
+}
+
+/// The claim of that name, or at that JSON Pointer. One that is missing is `null`.
+fn claim<'a>(claims: &'a Value, name: &str) -> &'a Value {
+    if name.starts_with('/') { claims.pointer(name).unwrap_or(&Value::Null) } else { &claims[name] }
+}
+
+/// The text of the subject's claim. Only a pointer takes a whole number, or a list of one, as well.
+fn subject_text(value: &Value, is_pointer: bool) -> Option<String> {
+    match value {
+        Value::String(text) => Some(text.clone()),
+        Value::Number(number) if is_pointer && !number.is_f64() => Some(number.to_string()),
+        Value::Array(list) if is_pointer && list.len() == 1 => subject_text(&list[0], is_pointer),
+        _ => None,
     }
 }
 
@@ -195,12 +227,13 @@ impl Cache {
 /// What verified claims grant.
 fn grant(provider: &IdentityProvider, claims: &Value, now: SystemTime) -> Result<Grant, Rejection> {
     let IdentityProvider { subject_claim, subject_prefix, subscription_claim, .. } = provider;
-    let subject = claims[subject_claim].as_str().and_then(|value| format!("{subject_prefix}{value}").parse().ok());
+    let subject = subject_text(claim(claims, subject_claim), subject_claim.starts_with('/'));
+    let subject = subject.and_then(|value| format!("{subject_prefix}{value}").parse().ok());
     let subject = subject.ok_or_else(|| Rejection::Subject(subject_claim.clone()))?;
-    let exp = claims["exp"].as_f64().ok_or(Rejection::Invalid)?;
+    let exp = claims["exp"].as_f64().ok_or_else(|| Rejection::Time("exp".to_owned()))?;
     // Providers send `null` for an attribute that is not set, and an object is about something else, such as a customer's plan.
     // Any other value that is no name grants nothing.
-    let subscription = claims.get(subscription_claim).filter(|name| !name.is_null() && !name.is_object());
+    let subscription = Some(claim(claims, subscription_claim)).filter(|name| !name.is_null() && !name.is_object());
     let subscription = subscription.map(|name| name.as_str().unwrap_or_default().into());
     Ok(Grant {
         subscription,
@@ -211,18 +244,26 @@ fn grant(provider: &IdentityProvider, claims: &Value, now: SystemTime) -> Result
 
 #[cfg(test)]
 mod tests {
-    use std::time::{Duration, UNIX_EPOCH};
+    use std::{
+        sync::Arc,
+        time::{Duration, Instant, UNIX_EPOCH},
+    };
 
     use jsonwebtoken::{EncodingKey, Header, encode, get_current_timestamp};
     use serde_json::json;
+    use tokio::sync::watch;
 
     use super::*;
-    use crate::http::{metrics::Metrics, oidc::OidcVerifier};
+    use crate::http::{
+        metrics::Metrics,
+        oidc::{EMPTY_SET_GRACE, Health, Latest, Providers, Refresher},
+    };
 
     fn provider(subject_prefix: &str) -> IdentityProvider {
         IdentityProvider {
             issuer: "https://id.example.com".into(),
             audience: "cutwater".into(),
+            audience_claim: "aud".into(),
             subject_claim: "role".into(),
             subject_prefix: subject_prefix.into(),
             subscription_claim: "subscription".into(),
@@ -271,11 +312,14 @@ mod tests {
             (json!({"nbf": get_current_timestamp() + 30}), Ok("operator".into())),
             (json!({"iss": "https://id.example.com/"}), Err(Rejection::Issuer)),
             (json!({"iss": null}), Err(Rejection::Issuer)),
-            (json!({"aud": "other"}), Err(Rejection::Audience)),
-            (json!({"aud": []}), Err(Rejection::Audience)),
-            (json!({"aud": null}), Err(Rejection::Audience)),
+            (json!({"aud": "other"}), Err(Rejection::Audience("aud".into()))),
+            (json!({"aud": []}), Err(Rejection::Audience("aud".into()))),
+            (json!({"aud": null}), Err(Rejection::Audience("aud".into()))),
             (json!({"exp": 100}), Err(Rejection::Expired)),
-            (json!({"exp": null}), Err(Rejection::Invalid)),
+            (json!({"exp": null}), Err(Rejection::Time("exp".into()))),
+            (json!({"nbf": "soon"}), Err(Rejection::Time("nbf".into()))),
+            (json!({"aud": ["cutwater", 5]}), Err(Rejection::Audience("aud".into()))),
+            (json!({"aud": null, "client_id": "cutwater"}), Err(Rejection::Audience("aud".into()))),
             (json!({"nbf": get_current_timestamp() + 3600}), Err(Rejection::NotYetValid)),
             (json!({"role": null, "sub": "operator"}), no_subject.clone()),
             (json!({"role": ["operator"]}), no_subject.clone()),
@@ -294,6 +338,27 @@ mod tests {
         assert_eq!(check_at(&keys, "tenant:", &operator, 199), Ok("tenant:operator".into()));
         assert_eq!(check_at(&keys, "tenant:", &operator, 200), Err(Rejection::Expired));
         assert!(check_at(&keys, "tenant:", &token(json!({"role": ""})), 100).is_err());
+    }
+
+    #[test]
+    fn a_pointer_reaches_into_objects_and_takes_a_number_or_a_list_of_one() {
+        let (private, public) = key_pair("a");
+        let [audience_claim, subject_claim, subscription_claim] =
+            ["client_id", "/org/id", "/org/reads"].map(Into::into);
+        let provider = IdentityProvider { audience_claim, subject_claim, subscription_claim, ..provider("tenant:") };
+        let grant = |client: &str, id: Value| {
+            let claims = json!({"client_id": client, "org": {"id": id, "reads": "s"}});
+            let token = token(&private, Algorithm::ES256, Some("a"), claims);
+            let grant = key_set(&[&public]).verify(&provider, token.as_bytes(), UNIX_EPOCH)?;
+            Ok(format!("{} {}", grant.subject, grant.subscription.unwrap()))
+        };
+        for id in [json!("7"), json!(7), json!(["7"]), json!([7])] {
+            assert_eq!(grant("cutwater", id), Ok("tenant:7 s".to_owned()));
+        }
+        for id in [json!(null), json!(7.0), json!(true), json!([]), json!([7, 8]), json!({"id": 7})] {
+            assert_eq!(grant("cutwater", id), Err(Rejection::Subject("/org/id".into())));
+        }
+        assert_eq!(grant("other", json!(7)), Err(Rejection::Audience("client_id".into())));
     }
 
     #[test]
@@ -338,12 +403,32 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let jwks = dir.path().join("published.json");
         let provider = IdentityProvider { jwks: Some(jwks.display().to_string()), ..provider("") };
-        let verifier = OidcVerifier::start(provider, dir.path(), &Metrics::new()).unwrap();
+        let verifier = Providers::start(&[provider], dir.path(), &Metrics::new()).unwrap();
         for (private, public) in ["a", "a"].map(key_pair) {
             std::fs::write(&jwks, json!({"keys": [public]}).to_string()).unwrap();
             let signed = token(&private, Algorithm::ES256, Some("a"), json!({"exp": u32::MAX}));
             verifier.verify(signed.as_bytes()).await.unwrap();
         }
+    }
+
+    #[test]
+    fn an_empty_set_withdraws_the_keys_only_once_it_has_lasted() {
+        let dir = tempfile::tempdir().unwrap();
+        let [jwks, saved] = ["published.json", "saved.json"].map(|name| dir.path().join(name));
+        let provider = IdentityProvider { jwks: Some(jwks.display().to_string()), ..provider("") };
+        let began = Instant::now();
+        let (publisher, latest) = watch::channel(Latest { keys: Arc::default(), began, succeeded: false, clock: None });
+        let health = Health { gauge: Metrics::new().gauge("up", "Up."), are_up: Arc::default(), index: 0 };
+        let mut refresher = Refresher { provider, saved, jwks: Vec::new(), empty_since: None, publisher, health };
+        let mut fetch = |keys: Value, has_lasted: bool| {
+            std::fs::write(&jwks, json!({"keys": keys}).to_string()).unwrap();
+            refresher.empty_since.iter_mut().filter(|_| has_lasted).for_each(|since| *since -= EMPTY_SET_GRACE);
+            (refresher.update().is_ok(), latest.borrow().keys.count())
+        };
+        assert_eq!(fetch(json!([key_pair("a").1]), false), (true, 1));
+        assert_eq!([fetch(json!([]), false), fetch(json!([{"kty": "new"}]), false)], [(false, 1); 2]);
+        assert_eq!(fetch(json!([]), true), (true, 0));
+        assert_eq!([fetch(json!([key_pair("b").1]), false), fetch(json!([]), false)], [(true, 1), (false, 1)]);
     }
 
     #[test]

@@ -16,7 +16,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, Mutex,
         mpsc::{Receiver, SyncSender, sync_channel},
     },
     thread,
@@ -24,6 +24,7 @@ use std::{
 };
 
 use cutwater_api::{ErrorCode, Grant, TokenError};
+use futures_util::future::join_all;
 use prometheus::IntGauge;
 use tokio::{sync::watch, time::timeout};
 
@@ -37,16 +38,21 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(300);
 const RETRY_INTERVAL: Duration = Duration::from_secs(15);
 /// The least time between two fetches.
 const MIN_FETCH_INTERVAL: Duration = Duration::from_secs(2);
+/// For so long, a set without keys is taken for a fault of the provider's. After that, it has withdrawn them all.
+const EMPTY_SET_GRACE: Duration = Duration::from_secs(60);
 /// How long a request waits for a fetch. A connection's deadline for its first token is longer.
 const MAX_WAIT: Duration = Duration::from_secs(5);
 
 /// An identity provider whose tokens gateways accept, beside those that are signed with the cluster's secret.
+/// A claim is given by its name, or by a JSON Pointer if that begins with `/`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct IdentityProvider {
     /// What a token's `iss` must be.
     pub issuer: String,
-    /// What a token's `aud` must be, or contain.
+    /// What a token's audience must be, or contain.
     pub audience: String,
+    /// The claim that has that.
+    pub audience_claim: String,
     /// The claim that names the subject.
     pub subject_claim: String,
     /// What is put before that claim's value. With `tenant:`, the provider can name only tenants.
@@ -65,8 +71,54 @@ impl IdentityProvider {
     }
 }
 
-/// Verifies the tokens of one provider. All HTTP threads share it.
-pub(crate) struct OidcVerifier {
+/// Verifies each token with the keys of the provider that it names, and by that one's settings. All HTTP threads share it.
+pub(crate) struct Providers(Vec<OidcVerifier>);
+
+impl Providers {
+    /// Starts with the keys that were saved in `dir`, and starts the threads that keep them current.
+    pub(crate) fn start(providers: &[IdentityProvider], dir: &Path, metrics: &Metrics) -> io::Result<Self> {
+        let help = "Whether the last fetch of each identity provider's keys succeeded (1 or 0).";
+        let (gauge, are_up) = (metrics.gauge("identity_provider_up", help), vec![false; providers.len()]);
+        let are_up = Arc::new(Mutex::new(are_up));
+        let start = |(index, provider): (usize, &IdentityProvider)| {
+            let health = Health { gauge: gauge.clone(), are_up: are_up.clone(), index };
+            OidcVerifier::start(provider.clone(), dir, health)
+        };
+        providers.iter().enumerate().map(start).collect::<Result<_, _>>().map(Providers)
+    }
+
+    /// What a token says, if it is valid.
+    pub(crate) async fn verify(&self, token: &[u8]) -> Result<Token, Refusal> {
+        let mut attempts = self.0.iter().map(|verifier| (verifier, verifier.verify_with_known_keys(token)));
+        match attempts.find(|(_, verified)| *verified != Err(Rejection::Issuer)) {
+            Some((verifier, verified)) => verifier.conclude(token, verified).await,
+            None => Err(Refusal::new(ErrorCode::BadToken, Rejection::Issuer.to_string())),
+        }
+    }
+
+    /// Asks each provider for its time.
+    pub(crate) async fn read_clocks(&self) -> Vec<Issuer> {
+        join_all(self.0.iter().map(OidcVerifier::read_clock)).await
+    }
+}
+
+/// One provider's part in the metric of all.
+struct Health {
+    gauge: IntGauge,
+    are_up: Arc<Mutex<Vec<bool>>>,
+    index: usize,
+}
+
+impl Health {
+    fn set(&self, is_up: bool) {
+        let mut are_up = self.are_up.lock().expect("a panic ends the process");
+        are_up[self.index] = is_up;
+        self.gauge.set((!are_up.contains(&false)).into());
+    }
+}
+
+/// Verifies the tokens of one provider.
+struct OidcVerifier {
     provider: IdentityProvider,
     latest: watch::Receiver<Latest>,
     fetch_requests: SyncSender<()>,
@@ -83,23 +135,19 @@ struct Latest {
 }
 
 impl OidcVerifier {
-    /// Starts with the keys that were saved in `dir`, and starts the thread that keeps them current.
-    pub(crate) fn start(provider: IdentityProvider, dir: &Path, metrics: &Metrics) -> io::Result<Self> {
+    fn start(provider: IdentityProvider, dir: &Path, health: Health) -> io::Result<Self> {
         let saved = fetch::saved_path(&provider, dir);
         let jwks = std::fs::read(&saved).unwrap_or_default();
         let keys = Arc::new(KeySet::parse(&jwks).unwrap_or_default());
         let (publisher, latest) = watch::channel(Latest { keys, began: Instant::now(), succeeded: false, clock: None });
         let (fetch_requests, requests) = sync_channel(1);
-        let help = "Whether the last fetch of the identity provider's keys succeeded (1 or 0).";
-        let is_up = metrics.gauge("identity_provider_up", help);
-        let refresher = Refresher { provider: provider.clone(), saved, jwks, publisher, is_up };
+        let refresher = Refresher { provider: provider.clone(), saved, jwks, empty_since: None, publisher, health };
         super::spawn_thread("oidc", move || refresher.run(&requests))?;
         Ok(OidcVerifier { provider, latest, fetch_requests })
     }
 
-    /// What a token says, if it is valid.
-    pub(crate) async fn verify(&self, token: &[u8]) -> Result<Token, Refusal> {
-        let mut verified = self.verify_with_known_keys(token);
+    /// Goes on from what the known keys have made of a token.
+    async fn conclude(&self, token: &[u8], mut verified: Result<Grant, Rejection>) -> Result<Token, Refusal> {
         if verified.as_ref().is_err_and(Rejection::depends_on_keys) {
             let is_current = self.refresh().await;
             verified = self.verify_with_known_keys(token);
@@ -116,7 +164,7 @@ impl OidcVerifier {
     }
 
     /// Asks the provider for its time. If it does not answer, its clock is taken to have run on since it last did.
-    pub(crate) async fn read_clock(&self) -> Issuer {
+    async fn read_clock(&self) -> Issuer {
         if fetch::is_remote(&self.provider) {
             self.refresh().await;
         }
@@ -149,8 +197,10 @@ struct Refresher {
     saved: PathBuf,
     /// The text of the keys that are in use.
     jwks: Vec<u8>,
+    /// Since when each set that has come was without keys.
+    empty_since: Option<Instant>,
     publisher: watch::Sender<Latest>,
-    is_up: IntGauge,
+    health: Health,
 }
 
 impl Refresher {
@@ -160,11 +210,16 @@ impl Refresher {
             let began = Instant::now();
             let error = self.update().err();
             if let Some(error) = error.as_ref().filter(|_| error != last_error) {
-                tracing::warn!(error, "cannot fetch the identity provider's keys; those that are known stay in use");
+                let issuer = &self.provider.issuer;
+                tracing::warn!(
+                    issuer,
+                    error,
+                    "cannot fetch the identity provider's keys; those that are known stay in use"
+                );
             }
             let succeeded = error.is_none();
             last_error = error;
-            self.is_up.set(succeeded.into());
+            self.health.set(succeeded);
             self.publisher.send_modify(|latest| (latest.began, latest.succeeded) = (began, succeeded));
             thread::sleep(MIN_FETCH_INTERVAL);
             _ = requests.recv_timeout(if succeeded { REFRESH_INTERVAL } else { RETRY_INTERVAL });
@@ -175,6 +230,10 @@ impl Refresher {
         let fetch::Document { text: jwks, date } = fetch::jwks(&self.provider)?;
         self.publisher.send_modify(|latest| latest.clock = date.map(|date| (date, Instant::now())).or(latest.clock));
         let keys = Arc::new(KeySet::parse(&jwks)?);
+        self.empty_since = (keys.count() == 0).then(|| self.empty_since.unwrap_or_else(Instant::now));
+        if self.empty_since.is_some_and(|since| since.elapsed() < EMPTY_SET_GRACE) {
+            return Err("the JWKS has no public key for signatures".to_owned());
+        }
         if jwks != self.jwks {
             tracing::info!(keys = keys.count(), "the identity provider has new keys");
             if let Err(error) = fetch::save(&self.saved, &jwks) {

@@ -47,12 +47,16 @@ pub(super) async fn revoke(
     let bad_body = |error: &dyn ToString| Refusal::new(ErrorCode::BadBody, error.to_string());
     let Revocation { subject } = read(&operator, &expiry, body).await?;
     let holder = subject.parse::<Subject>().map_err(|error| bad_body(&error))?;
-    let issuer = match &app.oidc {
-        Some(oidc) => oidc.read_clock().await,
-        None => Issuer::Secret,
+    let issuers = match &app.oidc {
+        Some(oidc) => oidc.read_clocks().await,
+        None => vec![Issuer::Secret],
     };
     let revoked = match app.role.call(Request::Time).await {
-        Reply::Time(now) => issuer.revoked_at(now),
+        Reply::Time(now) => {
+            // One time stands for all providers, so it is that of the one whose clock is most ahead.
+            let each = issuers.into_iter().map(|issuer| issuer.revoked_at(now));
+            each.max_by_key(|revoked| revoked.provider_until).expect("an issuer")
+        }
         other => return Err(other.into_refusal().into()),
     };
     let settled = Instant::now() + SETTLING_TIME;
