@@ -6,6 +6,7 @@
 
 mod ask;
 mod delivery;
+pub mod event;
 mod gateways;
 mod history;
 mod pipeline;
@@ -41,7 +42,9 @@ pub use cutwater_api::{
     subscriptions::{Queries, Release, Subscription, SubscriptionDefinition, SubscriptionState, Wildcard},
 };
 use reqwest::{
-    Certificate, Method, Request, RequestBuilder, Response, StatusCode, Url, header::LOCATION, redirect::Policy,
+    Certificate, Method, Request, RequestBuilder, Response, StatusCode, Url,
+    header::{HeaderMap, LOCATION},
+    redirect::Policy,
 };
 use serde::de::DeserializeOwned;
 use tokio::{runtime, runtime::Runtime, time::timeout};
@@ -79,6 +82,8 @@ const TOKEN_TTL: Duration = Duration::from_secs(3600);
 const BACKUP_TOKEN_TTL: Duration = Duration::from_secs(24 * 3600);
 /// For how long a token's file may be missing or empty.
 const TOKEN_FILE_TIMEOUT: Duration = Duration::from_secs(2);
+/// For how long that file is read again while its token has expired.
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How a client proves who it is.
 #[derive(Clone)]
@@ -114,6 +119,9 @@ pub enum Error {
     /// A transaction may be in the log, and no further attempt can tell. The text says how to find out.
     #[error("{0}")]
     InDoubt(String),
+    /// An event [in parts](Watch::next_in_parts) was cut off, and so never happened. The watch goes on from the one before.
+    #[error("the event was cut off; undo what you have taken of it, and ask for the next")]
+    Interrupted,
     /// The transaction was not sent, as its [`Producer`] has stopped at an earlier one.
     #[error("an earlier transaction of this producer has failed")]
     Aborted,
@@ -542,7 +550,7 @@ impl Client {
             while let Some(chunk) = attempt.wait(within, response.chunk()).await?.map_err(broken)? {
                 body.extend_from_slice(&chunk);
             }
-            if is_cut_off(&response, &body) {
+            if is_cut_off(response.headers(), &body) {
                 Err(attempt.unavailable("its answer was cut off".to_owned()))
             } else {
                 Ok(Bytes::from(body))
@@ -561,7 +569,7 @@ impl Client {
         read: impl AsyncFn(&Attempt, Response) -> Result<T, Error>,
     ) -> Result<(Attempt, T), Error> {
         let (began, mut attempts, mut uploading) = (Instant::now(), 0, Duration::ZERO);
-        let mut trusts_none = !self.was_served.get();
+        let (mut trusts_none, mut expired) = (!self.was_served.get(), None);
         loop {
             let attempt = self.gateways.attempt();
             let redirected = trail.location.take().filter(|location| location.origin() == attempt.url.origin());
@@ -572,6 +580,14 @@ impl Client {
             let head = attempt.wait(within + uploading, execute(&self.http, &self.gateways, &attempt, request, trail));
             let error = match self.runtime.block_on(async { read(&attempt, head.await??).await }) {
                 Err(error @ Error::Unavailable { .. }) => error,
+                Err(Error::Refused(why))
+                    if why.code == ErrorCode::TokenExpired
+                        && matches!(self.credential, Credential::TokenFile(_))
+                        && expired.get_or_insert_with(Instant::now).elapsed() < RENEWAL_TIMEOUT =>
+                {
+                    thread::sleep(RETRY_INTERVAL);
+                    continue;
+                }
                 outcome => {
                     self.was_served.set(true);
                     return outcome.map(|answer| (attempt, answer));
@@ -655,7 +671,11 @@ async fn execute(
         trail.location = response.headers().get(LOCATION).and_then(|value| value.to_str().ok()?.parse().ok());
         return Err(attempt.unavailable("it is slow, or far from here".to_owned()));
     }
-    let problem = parse::<Problem>(response.bytes().await.map_err(failed)?);
+    let (headers, body) = (response.headers().clone(), response.bytes().await.map_err(failed)?);
+    if is_cut_off(&headers, &body) {
+        return Err(attempt.unavailable("its answer was cut off".to_owned()));
+    }
+    let problem = parse::<Problem>(body);
     // A proxy's `429` has no problem in it, and passes like its `503`.
     let is_crowded = (trail.is_resuming || problem.is_err()) && status == StatusCode::TOO_MANY_REQUESTS;
     if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT || is_crowded {
@@ -692,10 +712,9 @@ fn explain(attempt: &Attempt, error: &reqwest::Error) -> Error {
 }
 
 /// A proxy that speaks HTTP/1.0 takes a gateway's death for a body's end. Only the JSON then shows it.
-fn is_cut_off(response: &Response, body: &[u8]) -> bool {
-    let headers = response.headers();
+fn is_cut_off(headers: &HeaderMap, body: &[u8]) -> bool {
     let is = |kind: &str| headers.get("content-type").is_some_and(|it| it.as_bytes().starts_with(kind.as_bytes()));
-    is("application/json") && parse::<serde::de::IgnoredAny>(body).is_err()
+    (is("application/json") || is("application/problem+json")) && parse::<serde::de::IgnoredAny>(body).is_err()
         || is("application/x-ndjson") && body.last().is_some_and(|last| *last != b'\n')
 }
 

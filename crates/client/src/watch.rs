@@ -20,6 +20,7 @@ use reqwest::Response;
 
 use crate::{
     Client, Error, Event, EventKind, Positions, Problem, RESPONSE_TIMEOUT, RETRY_INTERVAL, STREAM_IDLE_TIMEOUT, Trail,
+    event::{self, Part},
     gateways::GatewayIndex,
     parse, sse,
     subscriptions::{Acknowledger, Subscriber},
@@ -129,7 +130,33 @@ impl<'a> Watch<'a> {
         Ok(event)
     }
 
-    /// The same in bounded memory: `take` gets the kind, the cursor and the JSON as it comes. If that is cut off, reading it fails,
+    /// The same in bounded memory: `take` gets the event's head, and then its rows as they come. The event is whole when this
+    /// succeeds. After any error, undo what you have taken of it. After [`Error::Interrupted`] the next may be another, or a snapshot.
+    pub fn next_in_parts<E: From<Error>>(&mut self, mut take: impl FnMut(Part<'_>) -> Result<(), E>) -> Result<(), E> {
+        let (client, acknowledger, mut has_begun) = (self.client, self.acknowledger().cloned(), false);
+        while !has_begun {
+            // A new stream needs none, as its first event has all positions.
+            let mut vector = std::mem::take(&mut self.vector);
+            let taken = self.read_from_stream(|kind, cursor, data| {
+                event::read(data, |mut part| {
+                    if let Part::Head(head) = &mut part {
+                        (head.kind, head.cursor, has_begun) = (kind, cursor.to_owned(), true);
+                        client.sightings.note(&head.cut_info.history, 1);
+                        vector.complete(head);
+                    }
+                    take(part)
+                })?;
+                Ok::<_, E>(acknowledger.iter().try_for_each(|acknowledger| acknowledger.check_lease(client))?)
+            });
+            if let Some(()) = taken? {
+                self.vector = vector;
+                return Ok(());
+            }
+        }
+        Err(Error::Interrupted.into())
+    }
+
+    /// The same for the event's text: `take` gets the kind, the cursor and the JSON as it comes. If that is cut off, reading it fails,
     /// and `take` is called anew. An event for which it fails otherwise comes again with the next call.
     pub fn next_with<T, E: From<Error>>(
         &mut self,
@@ -150,32 +177,43 @@ impl<'a> Watch<'a> {
         &mut self,
         mut take: impl FnMut(EventKind, &str, &mut dyn Read) -> Result<T, E>,
     ) -> Result<T, E> {
+        loop {
+            if let Some(taken) = self.read_from_stream(&mut take)? {
+                return Ok(taken);
+            }
+        }
+    }
+
+    /// The next event of its stream, or nothing if that is over.
+    fn read_from_stream<T, E: From<Error>>(
+        &mut self,
+        take: impl FnOnce(EventKind, &str, &mut dyn Read) -> Result<T, E>,
+    ) -> Result<Option<T>, E> {
         let acknowledger = self.acknowledger().cloned();
         if self.has_delivered {
             self.mark_applied();
         }
-        loop {
-            let mut stream = self.take_stream()?;
-            let taken = read_event(&mut stream, &mut self.on_waiting, |kind, cursor, data| {
-                acknowledger.iter().try_for_each(|acknowledger| acknowledger.check_lease(self.client))?;
-                take(kind, cursor, data).map(|taken| (kind, cursor.to_owned(), taken))
-            });
-            if let Some((kind, cursor, taken)) = taken? {
-                if kind != EventKind::Progress {
-                    self.last_change.clone_from(&cursor);
-                }
-                self.is_replay &= kind != EventKind::Snapshot;
-                (self.stream, self.start, self.has_delivered) = (Some(stream), Start::After(cursor), true);
-                self.client.gateways.note_arrival();
-                return Ok(taken);
+        let mut stream = self.take_stream()?;
+        let taken = read_event(&mut stream, &mut self.on_waiting, |kind, cursor, data| {
+            acknowledger.iter().try_for_each(|acknowledger| acknowledger.check_lease(self.client))?;
+            take(kind, cursor, data).map(|taken| (kind, cursor.to_owned(), taken))
+        });
+        if let Some((kind, cursor, taken)) = taken? {
+            if kind != EventKind::Progress {
+                self.last_change.clone_from(&cursor);
             }
-            let Body { gateway, opened, .. } = stream.into_inner();
-            self.client.gateways.note_failure(&self.client.gateways.attempt_at(gateway));
-            self.has_lost_stream = true;
-            if opened.elapsed() < STEADY_STREAM {
-                thread::sleep(RETRY_INTERVAL);
-            }
+            self.is_replay &= kind != EventKind::Snapshot;
+            (self.stream, self.start, self.has_delivered) = (Some(stream), Start::After(cursor), true);
+            self.client.gateways.note_arrival();
+            return Ok(Some(taken));
         }
+        let Body { gateway, opened, .. } = stream.into_inner();
+        self.client.gateways.note_failure(&self.client.gateways.attempt_at(gateway));
+        self.has_lost_stream = true;
+        if opened.elapsed() < STEADY_STREAM {
+            thread::sleep(RETRY_INTERVAL);
+        }
+        Ok(None)
     }
 
     /// Has the cursor that it stands at acknowledged. For an event's, asking for the next event does that too.

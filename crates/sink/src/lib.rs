@@ -6,7 +6,6 @@
 //! A sink that cannot reach its target gives its lease up, as a standby may be better placed.
 
 mod brake;
-mod event;
 pub mod http;
 pub mod postgres;
 mod shutdown;

@@ -11,7 +11,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 from harness import Cluster, eventually, wait_for
 from harness.command import start
-from harness.sinks import ALARMS, FILES, error_of, order_snapshot, state, subscribe
+from harness.sinks import ALARMS, FILES, error_of, order_snapshot, state, stop, subscribe
 
 
 def serve(respond):
@@ -109,6 +109,69 @@ def test_a_signature_verifies_as_the_standard_says(cluster, form):
     headers, body = eventually(lambda: posts)[0]
     signed = f"{headers['webhook-id']}.{headers['webhook-timestamp']}.".encode() + body
     assert headers["webhook-signature"] == "v1," + base64.b64encode(hmac.digest(key, signed, "sha256")).decode()
+
+
+def test_during_a_rotation_the_standards_library_verifies_with_either_key(cluster):
+    library, posts, flags = pytest.importorskip("standardwebhooks"), [], []
+    *secrets, other = ["whsec_" + base64.b64encode(bytes([n]) * 32).decode() for n in range(3)]
+    for index, secret in enumerate(secrets):
+        (file := cluster.folder / f"key-{index}").touch(0o600)
+        file.write_text(secret)
+        flags += ["--key-file", file]
+    cluster.write("s", insert={"e": [["é", 22]]})
+    start_sink(cluster, serve(lambda *post: posts.append(post) or (200, {}, {})), *flags)
+    headers, body = eventually(lambda: posts)[0]
+    assert [library.Webhook(secret).verify(body, dict(headers)) for secret in secrets] == [json.loads(body)] * 2
+    with pytest.raises(library.WebhookVerificationError):
+        library.Webhook(other).verify(body, dict(headers))
+
+
+def test_a_receiver_behind_a_proxy_gets_the_token_that_is_in_the_file_now(cluster):
+    def give(text):
+        (cluster.folder / "next").write_text(text)
+        (cluster.folder / "next").rename(file)
+
+    def respond(headers, body):
+        seen.append((headers["host"], headers["x-team"], headers["authorization"]))
+        return receiver.respond(headers, body) if headers["authorization"] == wanted else (401, {}, {})
+
+    file, receiver, seen, wanted = cluster.folder / "headers", Limited(), [], "Bearer first"
+    # Nothing listens at that address.
+    flags, environment = ("--header-file", file, "--proxy", serve(respond)), {"CUTWATER_SINK_TO": "http://127.0.0.1:1/"}
+    for mistake, expected in (
+        ("Bearer first", "line 1"),
+        ("Webhook-Id: 1", "sets `webhook-id` itself"),
+        ("", "no header"),
+    ):
+        give(mistake)
+        error = error_of(start(cluster, "sink", "http", "s", *flags, **environment))
+        assert expected in error and "first" not in error
+
+    give("Authorization: Bearer first\r\n\nX-Team: net\n")
+    sink = start(cluster, "sink", "http", "s", *flags, **environment)
+    assert eventually(lambda: receiver.cursor and seen)[0] == ("127.0.0.1:1", "net", "Bearer first")
+    wanted, before = "Bearer second", len(seen)
+    cluster.write("s", insert={"e": [["vm-1", 22]]})
+    eventually(lambda: len(seen) > before + 1)
+    give("Authorization: Bearer second")
+    receiver.await_rows(sink, [["vm-1", 22]])
+
+
+@pytest.mark.parametrize("last", [(404, "1s"), (410, "1h")], ids=["for_too_long", "gone"])
+def test_a_receiver_that_has_worked_may_refuse_for_a_while(cluster, last):
+    receiver, refusals = Limited(), []
+    url = serve(lambda *post: (refusals.pop(), {"location": "/other"}, {}) if refusals else receiver.respond(*post))
+    sink = start_sink(cluster, url)
+    eventually(lambda: state(cluster)["acked"])
+    refusals += [302, 400, 401, 404]
+    cluster.write("s", insert={"e": [["vm-1", 22]]})
+    receiver.await_rows(sink, [["vm-1", 22]])
+    stop(sink)
+
+    status, patience = last
+    refusals += [status] * 1000
+    cluster.write("s", insert={"e": [["vm-2", 22]]})
+    assert str(status) in error_of(start_sink(cluster, url, "--retry-refusals", patience))
 
 
 @pytest.mark.bug(563)

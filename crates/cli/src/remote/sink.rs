@@ -44,11 +44,20 @@ enum Target {
     #[command(after_help = "Example:\n  cutwater sink http quarantine --to https://firewall/diffs --key-file key")]
     Http {
         /// The receiver
-        #[arg(long, value_name = "URL")]
+        #[arg(long, value_name = "URL", env = "CUTWATER_SINK_TO", hide_env_values = true)]
         to: Url,
-        /// Sign each POST with this key, as in Standard Webhooks
+        /// Sign each POST with this key, as in Standard Webhooks. During a rotation, give two
         #[arg(long, value_name = "FILE", env = "CUTWATER_SINK_KEY_FILE")]
-        key_file: Option<PathBuf>,
+        key_file: Vec<PathBuf>,
+        /// Send the headers in this file, as in `Authorization: Bearer TOKEN`. It is read again for each POST
+        #[arg(long, value_name = "FILE", env = "CUTWATER_SINK_HEADER_FILE")]
+        header_file: Option<PathBuf>,
+        /// Reach the receiver through this proxy. HTTPS_PROXY and the like are not heeded
+        #[arg(long, value_name = "URL", env = "CUTWATER_SINK_PROXY", hide_env_values = true)]
+        proxy: Option<Url>,
+        /// For how long to try again when a receiver that has worked refuses an event, as with 401 or 404
+        #[arg(long, value_name = "DURATION", default_value = "5m", value_parser = humantime::parse_duration)]
+        retry_refusals: Duration,
         /// Trust only this certificate for the receiver, in PEM
         #[arg(long, value_name = "FILE")]
         to_ca_cert: Option<PathBuf>,
@@ -87,10 +96,11 @@ impl Sink {
                 let layout = postgres::Layout { schema, tables: tables.into_iter().collect(), changes };
                 cutwater_sink::run(&client, &options, postgres::Database::new(&client, &options, &database, layout)?)
             }
-            Target::Http { to, key_file, to_ca_cert, max_body, .. } => {
-                let key = key_file.as_deref().map(read_secret).transpose()?;
+            Target::Http { to: url, key_file, header_file, proxy, retry_refusals, to_ca_cert, max_body, .. } => {
+                let keys = key_file.iter().map(|path| read_secret(path)).collect::<Result<_>>()?;
                 let root = to_ca_cert.as_deref().map(read_certificate).transpose()?;
-                cutwater_sink::run(&client, &options, http::Webhook::new(&options, to, key, root, max_body)?)
+                let receiver = http::Receiver { url, keys, header_file, root, proxy, max_body, retry_refusals };
+                cutwater_sink::run(&client, &options, http::Webhook::new(&options, receiver)?)
             }
         }
     }

@@ -3,7 +3,9 @@
 //! A retry has the same bytes. A sink whose POST has failed for as long as its lease gives way, unless it was told when to come back.
 
 use std::{
+    fs,
     io::{self, Read, Seek},
+    path::{Path, PathBuf},
     sync::{Arc, Mutex},
     thread,
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
@@ -13,14 +15,15 @@ use anyhow::{Context, Result, bail, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use hmac::{Hmac, Mac};
 use reqwest::{
-    Certificate, StatusCode, Url,
+    Proxy, StatusCode, Url,
     blocking::{Body, Client},
-    header::{CONTENT_TYPE, HeaderMap, RETRY_AFTER},
+    header::{CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue, RETRY_AFTER},
     redirect::Policy,
 };
 use sha2::{Digest, Sha256};
 use tempfile::SpooledTempFile;
 
+use super::Receiver;
 use crate::{BACKOFF, LeaseCheck, Setback};
 
 /// How long the receiver has for a POST, and for how many bytes it has one more second.
@@ -41,10 +44,13 @@ const SECRET_PREFIX: &[u8] = b"whsec_";
 const MIN_SECRET_BYTES: usize = 24;
 /// The refusals that may pass, besides the server's errors.
 const PASSING: [StatusCode; 3] = [StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_EARLY, StatusCode::TOO_MANY_REQUESTS];
+/// How the headers begin that the sink sets itself.
+const OWN_HEADERS: [&str; 4] = ["content-", "idempotency-key", "transfer-encoding", "webhook-"];
 
 pub(super) struct Endpoint {
     url: Url,
-    key: Option<Vec<u8>>,
+    keys: Vec<Vec<u8>>,
+    header_file: Option<PathBuf>,
     lease: Duration,
     /// For a body of up to [`WINDOW_BYTES`]. It gives a connection up when the host acknowledges nothing for a lease.
     for_small: Client,
@@ -90,10 +96,15 @@ impl Read for Payload {
 }
 
 impl Endpoint {
-    /// With a `root`, it trusts that certificate and no other.
-    pub(super) fn new(url: Url, key: Option<Vec<u8>>, root: Option<Certificate>, lease: Duration) -> Result<Endpoint> {
+    pub(super) fn new(receiver: Receiver, lease: Duration) -> Result<Endpoint> {
+        let Receiver { url, keys, header_file, root, proxy, .. } = receiver;
         ensure!(matches!(url.scheme(), "http" | "https"), "--to must begin with http:// or https://");
-        if key.is_none() {
+        let is_http = |url: &Url| matches!(url.scheme(), "http" | "https");
+        ensure!(proxy.iter().all(is_http), "--proxy must begin with http:// or https://");
+        let has_tls = proxy.iter().chain([&url]).any(|url| url.scheme() == "https");
+        let proxy = proxy.map(Proxy::all).transpose()?;
+        header_file.as_deref().map(read_headers).transpose()?;
+        if keys.is_empty() {
             tracing::warn!("without --key-file the POSTs are not signed");
         }
         let builder = || {
@@ -102,11 +113,13 @@ impl Endpoint {
             let builder = builder.no_proxy().redirect(Policy::none()).connect_timeout(lease);
             let builder =
                 builder.tcp_keepalive(probe_after).tcp_keepalive_interval(probe_after).tcp_keepalive_retries(PROBES);
-            if root.is_none() && url.scheme() == "https" { builder } else { builder.tls_certs_only(root.clone()) }
+            let builder = proxy.iter().cloned().fold(builder, |builder, proxy| builder.proxy(proxy));
+            if root.is_none() && has_tls { builder } else { builder.tls_certs_only(root.clone()) }
         };
         let for_small = builder().tcp_user_timeout(lease).build()?;
         let for_large = builder().tcp_user_timeout(None).pool_max_idle_per_host(0).build()?;
-        Ok(Endpoint { url, key: key.map(decode_key).transpose()?, lease, for_small, for_large })
+        let keys = keys.into_iter().map(decode_key).collect::<Result<_>>()?;
+        Ok(Endpoint { url, keys, header_file, lease, for_small, for_large })
     }
 
     /// Gives the answer, unless that is a failure which may pass.
@@ -136,18 +149,27 @@ impl Endpoint {
 
     /// The inner error says why a POST that may have arrived has no answer.
     fn attempt(&self, id: &str, idempotency_key: &str, body: &Payload) -> Result<Result<Answer, String>> {
+        let headers = match self.header_file.as_deref().map(read_headers).transpose() {
+            Ok(headers) => headers.unwrap_or_default(),
+            // It may be being rewritten.
+            Err(error) => return Ok(Err(format!("{error:#}"))),
+        };
         let time = UNIX_EPOCH.elapsed()?.as_secs();
         let http = if body.size <= WINDOW_BYTES { &self.for_small } else { &self.for_large };
         let mut request = (http.post(self.url.clone()).header(CONTENT_TYPE, "application/json"))
+            .headers(headers)
             .header("idempotency-key", idempotency_key)
             .header("webhook-id", id)
             .header("webhook-timestamp", time)
             .timeout(TIMEOUT + Duration::from_secs(body.size / BYTES_PER_SECOND));
-        if let Some(key) = &self.key {
+        let sign = |key: &Vec<u8>| {
             let mut mac = Hmac::<Sha256>::new_from_slice(key)?.chain_update(format!("{id}.{time}."));
             io::copy(&mut body.clone(), &mut mac)?;
-            request = request
-                .header("webhook-signature", format!("v1,{}", BASE64_STANDARD.encode(mac.finalize().into_bytes())));
+            Ok(format!("v1,{}", BASE64_STANDARD.encode(mac.finalize().into_bytes())))
+        };
+        if !self.keys.is_empty() {
+            let signatures = self.keys.iter().map(sign).collect::<Result<Vec<_>>>()?;
+            request = request.header("webhook-signature", signatures.join(" "));
         }
         let response = match request.body(Body::sized(body.clone(), body.size)).send() {
             Ok(response) => response,
@@ -167,6 +189,24 @@ impl Endpoint {
             Err(error) => Err(format!("the receiver's answer was cut off: {error}")),
         })
     }
+}
+
+/// Reads lines of `Name: value`. An error shows none of them, as they hold secrets.
+fn read_headers(path: &Path) -> Result<HeaderMap> {
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read the headers in {}", path.display()))?;
+    let mut headers = HeaderMap::new();
+    for (line, number) in text.lines().zip(1..).filter(|(line, _)| !line.trim().is_empty()) {
+        let parsed = line.split_once(':').and_then(|(name, value)| {
+            Some((name.parse::<HeaderName>().ok()?, value.trim().parse::<HeaderValue>().ok()?))
+        });
+        let (name, value) =
+            parsed.with_context(|| format!("line {number} of {} is no `Name: value`", path.display()))?;
+        let is_own = OWN_HEADERS.iter().any(|own| name.as_str().starts_with(own));
+        ensure!(!is_own, "the sink sets `{name}` itself; take it out of {}", path.display());
+        headers.try_append(name, value)?;
+    }
+    ensure!(!headers.is_empty(), "{} has no header", path.display());
+    Ok(headers)
 }
 
 /// The bytes that a key stands for.

@@ -7,11 +7,16 @@
 mod endpoint;
 mod parts;
 
-use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::{
+    io::{self, BufReader, BufWriter, Read, Write},
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use cutwater_api::subscriptions::SubscriptionState;
 use cutwater_client::EventKind;
+use cutwater_client::event::{self, Part};
 use reqwest::{Certificate, StatusCode, Url};
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
@@ -21,15 +26,30 @@ use self::{
     endpoint::{Answer, Endpoint, Payload},
     parts::{PartCursor, Parts},
 };
-use crate::{
-    Checkpoint, LeaseCheck, Options, Setback, Target,
-    event::{self, Part},
-};
+use crate::{Checkpoint, LeaseCheck, Options, Setback, Target};
 
 /// A larger body waits in a temporary file. It must be whole, and signed, before any of it is sent.
 const MEMORY_BYTES: usize = 8 << 20;
 
-/// A receiver of POSTs.
+/// Where the POSTs go, and what they must be like.
+pub struct Receiver {
+    /// Its address.
+    pub url: Url,
+    /// Each POST is signed with all of them.
+    pub keys: Vec<Vec<u8>>,
+    /// A file of further headers, which is read for each attempt.
+    pub header_file: Option<PathBuf>,
+    /// The only certificate to trust, if not the system's.
+    pub root: Option<Certificate>,
+    /// The way to it, if there is no direct one.
+    pub proxy: Option<Url>,
+    /// A larger event is sent in parts.
+    pub max_body: Option<u64>,
+    /// For how long it may refuse an event, once it has taken any.
+    pub retry_refusals: Duration,
+}
+
+/// A receiver of POSTs, as a target.
 pub struct Webhook {
     subscription: String,
     endpoint: Endpoint,
@@ -37,6 +57,9 @@ pub struct Webhook {
     max_body: Option<u64>,
     /// The same, or less since the receiver has refused one as too large.
     limit: u64,
+    retry_refusals: Duration,
+    /// When the receiver began to refuse the event at hand.
+    refused: Option<Instant>,
     /// The cursor of the last POST that the receiver has taken.
     previous: Option<String>,
     /// Whether it has said so itself, and has taken none since.
@@ -56,19 +79,15 @@ pub struct Webhook {
 }
 
 impl Webhook {
-    /// With a `root`, it trusts that certificate and no other.
-    pub fn new(
-        options: &Options,
-        url: Url,
-        key: Option<Vec<u8>>,
-        root: Option<Certificate>,
-        max_body: Option<u64>,
-    ) -> Result<Webhook> {
+    /// Checks the receiver's settings, and sends nothing yet.
+    pub fn new(options: &Options, receiver: Receiver) -> Result<Webhook> {
         Ok(Webhook {
             subscription: options.subscription.clone(),
-            endpoint: Endpoint::new(url, key, root, options.lease)?,
-            max_body,
-            limit: max_body.unwrap_or(u64::MAX),
+            max_body: receiver.max_body,
+            limit: receiver.max_body.unwrap_or(u64::MAX),
+            retry_refusals: receiver.retry_refusals,
+            endpoint: Endpoint::new(receiver, options.lease)?,
+            refused: None,
             previous: None,
             has_objected: false,
             acked: None,
@@ -99,7 +118,7 @@ impl Webhook {
                 empty = serde_json::to_value(&head.cut_info)?;
                 (empty["lease"], empty["changes"]) = (json!(head.lease), json!({}));
             }
-            Ok(())
+            anyhow::Ok(())
         })?;
         // A snapshot may follow at the same cursor, and must not pass for a repetition.
         let id = format!("{cursor}-question");
@@ -141,9 +160,14 @@ impl Webhook {
             let own = own.with_context(|| format!("{}, and not {{\"cursor\": ITS_OWN}}", answer.describe()))?;
             self.keeps_cursor = true;
             ensure!(own.as_deref() == Some(cursor), self.go_to(own));
-        } else {
-            ensure!(answer.status.is_success(), answer.describe());
+        } else if !answer.status.is_success() {
+            // A receiver that has never taken anything is set up wrongly. Any other may be in a deployment.
+            let has_taken = self.acked.is_some() || self.previous.is_some();
+            let is_recent = self.refused.get_or_insert_with(Instant::now).elapsed() < self.retry_refusals;
+            ensure!(has_taken && is_recent && answer.status != StatusCode::GONE, answer.describe());
+            bail!(Setback::Unreachable(answer.describe()));
         }
+        self.refused = None;
         (self.previous, self.has_objected, self.is_verified) = (Some(cursor.to_owned()), false, true);
         Ok(())
     }
@@ -216,6 +240,7 @@ impl Target for Webhook {
     fn checkpoint(&mut self, subscription: &SubscriptionState) -> Result<Option<Checkpoint>> {
         // If that has moved, another sink may have delivered since the objection.
         self.has_objected &= self.acked == subscription.acked;
+        self.refused.take_if(|_| self.acked != subscription.acked);
         self.acked.clone_from(&subscription.acked);
         if !self.has_objected {
             self.previous.clone_from(&subscription.unchanged_since);

@@ -6,10 +6,9 @@
 use std::{collections::BTreeMap, fmt, ops::Range};
 
 use anyhow::{Result, ensure};
+use cutwater_client::event::Sign;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
-
-use crate::event::Sign;
 
 /// The members that say which answers begin anew. Only the first part has them.
 const OF_FIRST: [&str; 3] = ["queries", "added", "removed"];

@@ -9,12 +9,13 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use cutwater_client::event::Sign;
 
 use super::{
     connection::{Connection, EQUALS},
     table::{Checksum, Table},
 };
-use crate::{Setback, event::Sign};
+use crate::Setback;
 
 /// What one event has done to some tables.
 pub(super) struct Audit {

@@ -7,13 +7,13 @@
 use std::rc::Rc;
 
 use anyhow::Result;
+use cutwater_client::event::Sign;
 
 use super::{
     SINKS, TABLES,
     connection::{Connection, EQUALS},
     table::Table,
 };
-use crate::event::Sign;
 
 /// Those that the sink writes.
 pub(super) const COLUMNS: &str = "cut, time, query, change, \"row\"";

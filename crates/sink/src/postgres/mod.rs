@@ -18,6 +18,7 @@ use std::{cell::RefCell, collections::BTreeMap, io::Read, rc::Rc, thread, time::
 
 use anyhow::{Context, Result, ensure};
 use cutwater_api::subscriptions::SubscriptionState;
+use cutwater_client::event::{self, Part};
 use cutwater_client::{Client, Event, EventKind};
 use cutwater_libpq::Conninfo;
 
@@ -28,10 +29,7 @@ use self::{
     table::Table,
     transaction::Transaction,
 };
-use crate::{
-    Checkpoint, LeaseCheck, Options, Setback, Target,
-    event::{self, Part},
-};
+use crate::{Checkpoint, LeaseCheck, Options, Setback, Target};
 
 const SINKS: &str = "cutwater_sinks";
 const TABLES: &str = "cutwater_sink_tables";

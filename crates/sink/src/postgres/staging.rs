@@ -7,12 +7,12 @@ use std::{borrow::Cow, collections::BTreeMap, rc::Rc};
 
 use anyhow::Result;
 use cutwater_client::Row;
+use cutwater_client::event::Sign;
 
 use super::{
     connection::{Connection, push_line, storable},
     table::Table,
 };
-use crate::event::Sign;
 
 /// A list goes to a temporary table once it has this size, and then in batches of this size.
 const BATCH_BYTES: usize = 128 << 10;

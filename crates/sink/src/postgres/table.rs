@@ -9,6 +9,7 @@ use std::{cell::Cell, str::FromStr};
 
 use anyhow::{Context, Result};
 use cutwater_api::status::Column;
+use cutwater_client::event::Sign;
 use cutwater_libpq::identifier;
 use sha2::{Digest, Sha256};
 
@@ -17,7 +18,6 @@ use super::{
     fitness,
     plan::{Join, Statement},
 };
-use crate::event::Sign;
 
 const HAS_INDEX: &str = "SELECT FROM pg_index JOIN pg_class ON oid = indexrelid
     WHERE indrelid = $1::regclass AND indisvalid AND starts_with(relname, $2)";

@@ -12,6 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use cutwater_client::event::Sign;
 use cutwater_client::{Error, ErrorCode, Event, EventKind, Row};
 
 use super::{
@@ -25,7 +26,7 @@ use super::{
     staging::{List, Staging},
     table::{Checksum, Table},
 };
-use crate::{Setback, event::Sign};
+use crate::Setback;
 
 pub(super) struct Transaction<'a> {
     database: &'a Database<'a>,

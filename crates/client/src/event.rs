@@ -1,43 +1,50 @@
 //! Reads an event a row at a time, as one may have millions. `changes` is its last member.
 
 use std::{
+    collections::BTreeMap,
     fmt,
     io::{BufReader, Read},
 };
 
-use anyhow::Result;
-use cutwater_client::{Event, Row};
 use serde::de::{self, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
-use serde_json::{Map, Value, json};
+use serde_json::value::RawValue;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Deserialize)]
+use crate::{Error, Event, Row};
+
+/// What a change does with a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub(crate) enum Sign {
+pub enum Sign {
+    /// It was present.
     Delete,
+    /// It was absent.
     Insert,
 }
 
 impl Sign {
-    pub(crate) fn name(self) -> &'static str {
+    /// As in an event's JSON.
+    pub fn name(self) -> &'static str {
         if self == Sign::Insert { "insert" } else { "delete" }
     }
 }
 
 /// The parts of an event, in their order.
-pub(crate) enum Part<'a> {
-    /// All but its cause and its changes.
+#[derive(Debug)]
+pub enum Part<'a> {
+    /// All but its changes, which are empty here.
     Head(Box<Event>),
     /// The rows that follow are of this query, and have this sign.
     List(&'a str, Sign),
+    /// One of that list.
     Row(Row),
 }
 
-/// Passes each part to `take`. It succeeds only if the event is whole.
-pub(crate) fn read(data: &mut dyn Read, mut take: impl FnMut(Part<'_>) -> Result<()>) -> Result<()> {
+/// Passes each part of an event's JSON to `take`. It succeeds only if the event is whole.
+pub fn read<E: From<Error>>(data: &mut dyn Read, mut take: impl FnMut(Part<'_>) -> Result<(), E>) -> Result<(), E> {
     let (mut json, mut failure) = (serde_json::Deserializer::from_reader(BufReader::new(data)), None);
     let take = &mut |part: Part<'_>| take(part).map_err(|error| failure = Some(error)).is_ok();
     let parsed = Walk { within: Within::Event, take }.deserialize(&mut json).and_then(|()| json.end());
-    failure.map_or_else(|| Ok(parsed?), Err)
+    failure.map_or_else(|| Ok(parsed.map_err(Error::from)?), Err)
 }
 
 #[derive(Clone, Copy)]
@@ -91,20 +98,25 @@ impl<'de> Visitor<'de> for Walk<'_> {
             }
             return Ok(());
         }
-        let mut head = Some(Map::from_iter([("changes".to_owned(), json!({}))]));
+        // They stay text, as a `Value` would round the numbers of a `meta`.
+        let mut head = Some(BTreeMap::<String, Box<RawValue>>::new());
+        let mut behind = BTreeMap::new();
         while let Some(key) = map.next_key::<String>()? {
             match (self.within, head.take()) {
                 (Within::Changes, _) => map.next_value_seed(self.enter(Within::Query(&key)))?,
                 (_, None) => return Err(de::Error::custom("`changes` is not the last member")),
-                (_, Some(members)) if key == "changes" => {
-                    self.pass(Part::Head(serde_json::from_value(Value::Object(members)).map_err(de::Error::custom)?))?;
+                (_, Some(mut members)) if key == "changes" => {
+                    let head = RawValue::from_string("{}".to_owned()).and_then(|empty| {
+                        members.insert(key, empty);
+                        serde_json::from_str(&serde_json::to_string(&members)?)
+                    });
+                    let mut head: Box<Event> = head.map_err(de::Error::custom)?;
+                    head.cut_info.behind = std::mem::take(&mut behind);
+                    self.pass(Part::Head(head))?;
                     map.next_value_seed(self.enter(Within::Changes))?;
                 }
-                // A `Value` gives one name a meaning as an object's first, and sources choose the names in these two.
-                (_, Some(members)) if key == "cause" => (head, de::IgnoredAny) = (Some(members), map.next_value()?),
-                (_, Some(members)) if key == "behind" => {
-                    _ = head.insert(members).insert(key, Value::Object(map.next_value()?))
-                }
+                // A `RawValue` refuses one name as an object's first, and a tenant may have it.
+                (_, Some(members)) if key == "behind" => (head, behind) = (Some(members), map.next_value()?),
                 (_, Some(members)) => _ = head.insert(members).insert(key, map.next_value()?),
             }
         }
@@ -135,7 +147,7 @@ mod tests {
         let mut heads = Vec::new();
         read(&mut text.as_bytes(), |part| {
             heads.extend(if let Part::Head(head) = part { Some(*head) } else { None });
-            Ok(())
+            Ok::<_, Error>(())
         })
         .unwrap();
         assert_eq!(heads[0].cut_info.behind[tenant].cut, 3);
