@@ -76,17 +76,17 @@ def test_a_full_buffer_blocks_its_caller(demo):
 
 def test_a_batch_that_was_given_up_is_sent_again_unchanged_though_more_has_come_up(demo):
     def token():
-        return next(tokens, good)
+        return next(tokens, good if is_renewed else expired)
 
-    # The first attempt is written, and its answer is lost. The second finds its token expired.
-    good = demo.token("source:infra")
-    tokens = iter([good, demo.token("source:infra", "0s")])
+    # The first attempt is written, and its answer is lost. The others find their token expired.
+    good, expired = demo.token("source:infra"), demo.token("source:infra", "0s")
+    tokens, is_renewed = iter([good]), False
     with relay(demo.gateways[0], until=b"HTTP/1.1 200") as lossy:
         producer = Client([lossy, demo.gateways[1]], token).producer("infra")
         first = producer.send(**numbered(2))
         with pytest.raises(Unavailable, match="expired"):
             first.result()
-    receipt = producer.send(**numbered(3))
+    receipt, is_renewed = producer.send(**numbered(3)), True
     assert (first.result(), receipt.result()) == (2, 3)
     assert logged(demo)[0] == [2, 3]
 

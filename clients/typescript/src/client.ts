@@ -8,37 +8,30 @@ import {
   type Explanation,
   type LatestWrite,
   type Page,
+  type Pattern,
   type Positions,
   readAtCut,
-  readEvent,
   readSubscription,
-  type Row,
   type SourceRows,
   type Subscription,
   type Supposed,
   type Value,
   type Waiting,
-  type WatchEvent,
 } from "./documents.js";
-import { type Problem, Refused, type RuleError } from "./errors.js";
+import { Refused, type RuleError } from "./errors.js";
+import { ACKED, type Events, events, follow, type Pieces } from "./events.js";
 import { type Call, Gateways, ignore, pause, segment, type Token } from "./gateways.js";
 import { parse, stringifyValue } from "./json.js";
 import { Producer, type ProducerOptions } from "./producer.js";
-import { readEvents } from "./sse.js";
-import { Vector } from "./vector.js";
 import { encode, type Transaction } from "./transaction.js";
-
-/** As `after`: the cursor that was last acknowledged for the queries. */
-export const ACKED = "acked";
-
-/** The codes of an `error` event after which another stream may do better. */
-const TRANSIENT = ["unavailable", "token_expired"];
 
 export interface ClientOptions {
   /** For how long a call is repeated before it rejects with `Unavailable`. It is a minute, and may be `Infinity`. */
   timeoutMs?: number;
   /** What to make requests with, if not the global one. */
   fetch?: typeof fetch;
+  /** Gets a token that has expired, as a cache may give. The function for tokens is then asked again for 5 s. */
+  onExpired?: (token: string) => void;
 }
 
 const PARTIAL = { partial: "ok" };
@@ -106,6 +99,8 @@ export interface SubscribeOptions extends CallOptions, Pick<WatchOptions, "onWai
 }
 
 export interface WhyOptions extends AskOptions {
+  /** Asks why no row matches. `null` then stands for any value, and the likeliest causes come first. */
+  absent?: boolean | undefined;
   /** Whose query it is, if the operator asks about a tenant's. */
   tenant?: string | undefined;
   /** To go on from a `truncated` node: its relation, and its program if it has one. */
@@ -127,7 +122,7 @@ export class Client {
   /** `token` may be a function that gives a fresh one. It is called for each request. */
   constructor(gateways: string | readonly string[], token: Token, options: ClientOptions = {}) {
     const urls = typeof gateways === "string" ? gateways.split(",") : gateways;
-    this.#gateways = new Gateways(urls, token, options.timeoutMs ?? 60_000, options.fetch ?? fetch);
+    this.#gateways = new Gateways(urls, token, options.timeoutMs ?? 60_000, options.fetch ?? fetch, options.onExpired);
   }
 
   /**
@@ -263,7 +258,7 @@ export class Client {
   }
 
   /** Why a row is in a query's answer. A tenant's explanation ends at its views, and the operator's at the sources. */
-  async why(name: string, row: Row, { signal, ...options }: WhyOptions = {}): Promise<Explanation> {
+  async why(name: string, row: Pattern, { signal, ...options }: WhyOptions = {}): Promise<Explanation> {
     const text = JSON.stringify({ row: [], ...options }).replace("[]", () => `[${row.map(stringifyValue).join()}]`);
     const body = { type: "application/json", text };
     const path = `queries/${segment(name)}/why`;
@@ -275,16 +270,8 @@ export class Client {
    *
    * It begins with a snapshot, as `answer` would give it, or else with the diffs `after` a cursor.
    */
-  async *watch<Query extends string>(
-    queries: Query | readonly Query[],
-    options: WatchOptions = {},
-  ): AsyncGenerator<WatchEvent<Query>, never> {
-    const names = typeof queries === "string" ? [queries] : queries;
-    if (names.some((name) => name.includes(","))) {
-      throw new RangeError('a name has no comma; give each by itself, as in watch(["a", "b"])');
-    }
-    const fixed = { queries: names.join(), progress_ms: String(options.progressMs ?? 1000), notices: "true" };
-    return yield* this.#events("watch", fixed, names, options);
+  watch<Query extends string>(queries: Query | readonly Query[], options: WatchOptions = {}): Events<Query> {
+    return events(this.#watch(typeof queries === "string" ? [queries] : queries, options));
   }
 
   /** Makes or changes a subscription, and gives the first cut at which it has those queries, or with `"*"` all. */
@@ -324,40 +311,8 @@ export class Client {
   }
 
   /** Each event of a subscription, which is acknowledged once the next is asked for. Any may be a snapshot. */
-  async *subscribe(name: string, options: SubscribeOptions = {}): AsyncGenerator<WatchEvent, never> {
-    const { after = ACKED, leaseMs, acknowledge = true } = options;
-    const path = `subscriptions/${segment(name)}`;
-    const acknowledger = new Acknowledger(this.#gateways, path, leaseMs);
-    this.#acknowledgers.add(acknowledger);
-    let start = after ?? undefined;
-    let lastChange = after === ACKED ? undefined : start;
-    try {
-      for (;;) {
-        try {
-          for await (const event of this.#events<string>(
-            `${path}/events`,
-            {},
-            [],
-            { ...options, after: start },
-            acknowledger,
-          )) {
-            await acknowledger.checkLease(options.signal);
-            yield event;
-            if (event.kind !== "progress") lastChange = event.cursor;
-            if (acknowledge) acknowledger.applied = { cursor: event.cursor, unchanged_since: lastChange };
-          }
-        } catch (error) {
-          const code = error instanceof Refused && error.code;
-          const isStandby = code === "lease_conflict" && leaseMs && acknowledger.number === undefined;
-          if (!isStandby && code !== "not_acked") throw error;
-          start = (isStandby && after) || undefined;
-          if (isStandby) await pause();
-        }
-      }
-    } finally {
-      await acknowledger.finish();
-      this.#acknowledgers.delete(acknowledger);
-    }
+  subscribe(name: string, options: SubscribeOptions = {}): Events {
+    return events(this.#subscribe(name, options));
   }
 
   /** Has the cluster keep a cursor good beyond the retention. Call it once the event is applied. */
@@ -368,50 +323,52 @@ export class Client {
     await this.#gateways.change({ method: "POST", path: "acks", body, signal }, verdicts);
   }
 
-  /** The events of one stream after another. */
-  async *#events<Query extends string>(
-    target: string,
-    fixed: Record<string, string>,
-    names: readonly Query[],
-    options: WatchOptions,
-    acknowledger?: Acknowledger,
-  ): AsyncGenerator<WatchEvent<Query>, never> {
-    let start = options.after ? { after: options.after } : this.#snapshotParameters(options);
-    let lastChange = options.after ?? "";
-    // The caller may have applied events that were never acknowledged.
-    let replay = options.after === ACKED ? { replay: "true" } : undefined;
-    for (let resumes = false; ; resumes = true) {
-      const partial = options.partial ? PARTIAL : undefined;
-      const parameters = { ...fixed, ...partial, ...start, ...replay, ...acknowledger?.parameters() };
-      const path = `${target}?${new URLSearchParams(parameters)}`;
-      const asked = performance.now();
-      const onOpened = (response: Response) => acknowledger?.onOpened(response, asked);
-      const accept = "text/event-stream; positions=moved";
-      const stream = this.#gateways.stream({ method: "GET", path, accept, signal: options.signal, resumes }, onOpened);
-      const vector = new Vector();
-      try {
-        for await (const { event, id, data } of readEvents(stream)) {
-          options.signal?.throwIfAborted();
-          this.#gateways.noteEvent();
-          if (event === "snapshot" || event === "diff" || event === "progress") {
-            const { moved, ...sent } = this.#gateways.sightings.note(await readEvent(event, id, data, names));
-            const read = { ...sent, ...vector.complete(sent, moved) };
-            if (event !== "progress") lastChange = read.cursor;
-            if (event === "snapshot") replay = undefined;
-            start = { after: read.cursor, ...(event === "progress" && { unchanged_since: lastChange }) };
-            yield read;
-          } else if (event === "waiting") {
-            const { since_cut, ...notice } = JSON.parse(data) as Waiting & { since_cut: number };
-            options.onWaiting?.({ ...notice, sinceCut: since_cut });
-          } else if (event === "error") {
-            const problem = JSON.parse(data) as Problem;
-            if (!TRANSIENT.includes(problem.code)) throw new Refused(problem);
+  async *#watch(queries: readonly string[], options: WatchOptions): Pieces {
+    if (queries.some((name) => name.includes(","))) {
+      throw new RangeError('a name has no comma; give each by itself, as in watch(["a", "b"])');
+    }
+    const { after, progressMs = 1000, partial, signal, onWaiting } = options;
+    const named = { queries: queries.join(), progress_ms: String(progressMs), notices: "true" };
+    const fixed = { ...named, ...(partial && PARTIAL) };
+    const start = after ? { after } : this.#snapshotParameters(options);
+    try {
+      return yield* follow(this.#gateways, { target: "watch", fixed, start, queries, signal, onWaiting });
+    } catch (error) {
+      this.#gateways.sightings.noteFailure(options.atLeast ?? {}, error);
+      throw error;
+    }
+  }
+
+  async *#subscribe(name: string, options: SubscribeOptions): Pieces {
+    const path = `subscriptions/${segment(name)}`;
+    const { after = ACKED, leaseMs, acknowledge = true, partial, signal, onWaiting } = options;
+    const acknowledger = new Acknowledger(this.#gateways, path, leaseMs);
+    const what = { target: `${path}/events`, fixed: partial ? PARTIAL : {}, queries: [], signal, onWaiting };
+    this.#acknowledgers.add(acknowledger);
+    let from = after ?? undefined;
+    let lastChange = after === ACKED ? undefined : from;
+    try {
+      for (;;) {
+        try {
+          const start = from ? { after: from } : {};
+          for await (const piece of follow(this.#gateways, { ...what, start, acknowledger })) {
+            await acknowledger.checkLease(signal);
+            yield piece;
+            if (!piece?.isLast || !acknowledge) continue;
+            if (piece.head.kind !== "progress") lastChange = piece.head.cursor;
+            acknowledger.applied = { cursor: piece.head.cursor, unchanged_since: lastChange };
           }
+        } catch (error) {
+          const code = error instanceof Refused && error.code;
+          const isStandby = code === "lease_conflict" && leaseMs && acknowledger.number === undefined;
+          if (!isStandby && code !== "not_acked") throw error;
+          from = (isStandby && after) || undefined;
+          if (isStandby) await pause();
         }
-      } catch (error) {
-        this.#gateways.sightings.noteFailure(options.atLeast ?? {}, error);
-        throw error;
       }
+    } finally {
+      await acknowledger.finish();
+      this.#acknowledgers.delete(acknowledger);
     }
   }
 

@@ -73,10 +73,19 @@ export interface Cause {
 }
 
 /** One cut of a watch. A snapshot has the whole answers as inserts, and progress has no rows. */
-export interface WatchEvent<Query extends string = string> extends Cut {
-  readonly kind: "snapshot" | "diff" | "progress";
+export interface WatchEvent<Query extends string = string> extends Head {
   /** For each watched query, whether it changed or not. A subscription's diff has those that changed or are added. */
   readonly changes: Readonly<Record<Query, Change>>;
+}
+
+/** Some of an event's rows. A query may have many parts. */
+export interface Part<Query extends string = string> extends Change {
+  readonly query: Query;
+}
+
+/** All of an event but its rows. */
+export interface Head extends Cut {
+  readonly kind: "snapshot" | "diff" | "progress";
   /** Whether it stands for several diffs that were too old to be kept apart. */
   readonly merged: boolean;
   /** In a diff, the only transaction that is new in its cut, if that was `alone`. */
@@ -126,21 +135,29 @@ export interface Supposed extends Cut {
   readonly broken: readonly { readonly tenant: string | null; readonly query: string; readonly reason: string }[];
 }
 
-/** Why a row holds at one cut. */
+/** Why a row holds at one cut, or why none does. */
 export interface Explanation extends Cut {
   /** The first is the row. A node's `premises` are indexes here. */
   readonly nodes: readonly Step[];
 }
 
-/** One node of an explanation. `program` says whose relation it is, unless it is the query's or a source's. */
-export type Step = { readonly relation: string; readonly program?: string } & Readonly<
+/**
+ * One node of an explanation. `program` says whose relation it is, unless it is the query's or a source's. One that is
+ * `partial` has further premises, which a higher `limit` would show.
+ */
+export type Step = { readonly relation: string; readonly program?: string; readonly partial?: true } & Readonly<
   | { kind: "rule"; row: Row; premises: readonly number[]; file?: string; line: number; text: string; subsumed?: true }
   | { kind: "view"; row: Row; premises?: readonly number[] }
   | { kind: "fact"; row: Row; source: string; position: number | null; cut?: number; time?: string; meta?: Meta }
   | { kind: "time"; row: Row }
-  | { kind: "absent"; row: Pattern }
+  | { kind: "absent" | "no_other"; row: Pattern; premises?: readonly number[]; source?: string }
+  | { kind: "failed_rule"; row: Pattern; premises: readonly number[]; file?: string; line: number; text: string }
+  | { kind: "missing"; row: Pattern; source: string; position: number | null; cut?: number; time?: string; meta?: Meta }
+  | { kind: "failed_test"; row: Pattern; text: string; values: Pattern }
+  | { kind: "blocked_by"; row: Pattern; premises: readonly number[] }
+  | { kind: "outranked"; row: Pattern; value: Value; text?: string; premises: readonly number[] }
   | { kind: "aggregate"; row: Pattern; text: string; value: Value; premises?: readonly number[]; rows?: readonly Row[] }
-  | { kind: "truncated"; row: Row }
+  | { kind: "truncated"; row: Pattern; absent?: true }
 >;
 
 /** A row in which `null` stands for any value. */
@@ -163,18 +180,14 @@ export async function readAtCut<Document extends Cut>(text: string): Promise<Doc
   return { ...sent, time: new Date(sent.time) } as unknown as Document;
 }
 
-export async function readEvent<Query extends string>(
-  kind: WatchEvent["kind"],
+export function readHead(
+  kind: Head["kind"],
   cursor: string,
-  text: string,
-  queries: readonly Query[],
-): Promise<WatchEvent<Query> & { moved: boolean }> {
-  const sent = (await parse(text)) as AsSent<WatchEvent> & { queries?: string[]; moved?: boolean };
-  const { cut, revision, time, positions, history, stale, behind, changes, merged = false, cause } = sent;
+  document: unknown,
+): Head & { moved: boolean; queries: readonly string[] } {
+  const sent = document as AsSent<Head> & { queries?: string[]; moved?: boolean };
+  const { cut, revision, time, positions, history, stale, behind, merged = false, cause } = sent;
   const { added, removed = [], lease } = sent;
-  const changed = new Map(Object.entries(changes));
-  const names = [...queries, ...(sent.queries ?? added ?? []), ...changed.keys()];
-  const all = Object.fromEntries(names.map((query) => [query, { insert: [], delete: [], ...changed.get(query) }]));
   return {
     kind,
     cursor,
@@ -183,15 +196,20 @@ export async function readEvent<Query extends string>(
     time: new Date(time),
     positions,
     history,
-    changes: all as Record<Query, Change>,
     merged,
     moved: sent.moved ?? false,
+    queries: sent.queries ?? added ?? [],
     ...(stale && { stale }),
     ...(behind && { behind }),
     ...(cause && { cause }),
     ...(added && { added, removed }),
     ...(lease && { lease }),
   };
+}
+
+export function readParts(document: unknown): Part[] {
+  const { changes } = document as { changes: Record<string, Partial<Change>> };
+  return Object.entries(changes).map(([query, change]) => ({ query, insert: [], delete: [], ...change }));
 }
 
 export function readSubscription(text: string): Subscription {

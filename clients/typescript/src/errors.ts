@@ -23,6 +23,7 @@ export interface Problem {
   detail: string;
   status?: number;
   limit?: string;
+  temporary?: boolean;
   errors?: RuleError[];
 }
 
@@ -35,14 +36,17 @@ export class Refused extends CutwaterError {
   readonly status: number | undefined;
   /** The quota or other limit that was reached, if that is the reason. */
   readonly limit: string | undefined;
+  /** Whether a query has failed only until it fits again. A watch can then go on after its last cursor. */
+  readonly temporary: boolean;
   /** With `bad_query`: every error. */
   readonly errors: readonly RuleError[];
 
-  constructor({ code, detail, status, limit, errors = [] }: Problem) {
+  constructor({ code, detail, status, limit, temporary = false, errors = [] }: Problem) {
     super(errors.map((error) => error.rendered).join("\n\n") || detail);
     this.code = code;
     this.status = status;
     this.limit = limit;
+    this.temporary = temporary;
     this.errors = errors;
   }
 }
@@ -62,6 +66,15 @@ export class Unavailable extends CutwaterError {
   override name = "Unavailable";
   /** From a `write`: its transaction is still being tried, and this says what becomes of it. */
   receipt: Receipt | undefined;
+}
+
+/** An event in parts was cut off, and so never happened. The watch goes on from the event before it. */
+export class Interrupted extends CutwaterError {
+  override name = "Interrupted";
+
+  constructor() {
+    super("the event was cut off; undo what you have taken of it, and ask for the next");
+  }
 }
 
 /** A transaction may be in the log, and its producer can no longer tell. The message says how to find out. */

@@ -22,6 +22,8 @@ const LONGEST_BODY_MS = 120_000;
 const SILENCE_TIMEOUT_MS = 7000;
 /** Pauses are random, so that the clients do not all come back at once after an outage. */
 export const MAX_PAUSE_MS = 250;
+/** For so long, a function for tokens is asked again if it gives one that has expired. */
+const RENEWAL_TIMEOUT_MS = 5000;
 /** A stream that has lasted for this long is resumed at once. One that keeps breaking is given a pause. */
 const STEADY_STREAM_MS = 1000;
 /** The refusals that the registry itself gives, knowing of all attempts that have taken effect. */
@@ -98,16 +100,24 @@ export class Gateways {
   readonly #health: Health;
   #wasServed = false;
   readonly #token: Token;
+  readonly #onExpired: ((token: string) => void) | undefined;
   readonly timeoutMs: number;
   readonly sightings: Sightings;
   readonly #fetch: typeof fetch;
   #isClosed = false;
 
-  constructor(urls: readonly string[], token: Token, timeoutMs: number, fetcher: typeof fetch) {
+  constructor(
+    urls: readonly string[],
+    token: Token,
+    timeoutMs: number,
+    fetcher: typeof fetch,
+    onExpired?: (token: string) => void,
+  ) {
     // A browser's `fetch` must not be called as a method.
     this.#fetch = (url, options) => fetcher(url, options);
     this.#health = new Health(urls, this.#fetch, () => this.authorization());
     this.#token = token;
+    this.#onExpired = onExpired;
     this.timeoutMs = timeoutMs;
     this.sightings = Sightings.open(urls);
   }
@@ -167,7 +177,7 @@ export class Gateways {
   async #retry<T>(call: Call, accept: (response: Response, attempt: Attempt, by: Gateway) => Promise<T>): Promise<T> {
     if (call.path.length > TARGET_BYTES) throw new Refused(TOO_LONG);
     const began = performance.now();
-    let location = "";
+    let [location, expired] = ["", Infinity];
     for (let attempts = 1, untrusted = 0; ; attempts++) {
       const authorization = call.authorization ?? (await this.authorization());
       const headers = new Headers({ authorization, ...(call.body && { "content-type": call.body.type }) });
@@ -190,6 +200,16 @@ export class Gateways {
         if (call.doubt && !(error instanceof Refused || error instanceof Redirected || foundNobody(error)))
           call.doubt.attempts++;
         this.#throwIfCancelled(call);
+        if (error instanceof Refused && error.code === "token_expired") {
+          expired = Math.min(expired, performance.now());
+          this.#onExpired?.(authorization.slice("Bearer ".length));
+          const isRenewed = typeof this.#token !== "string" && !call.authorization;
+          if (isRenewed && performance.now() - expired < Math.min(RENEWAL_TIMEOUT_MS, this.timeoutMs)) {
+            attempts--;
+            await pause();
+            continue;
+          }
+        }
         if (error instanceof Refused && !(call.resumes && error.status === 429)) throw error;
         const reason = `${gateway.url}: ${describe(error)}`;
         untrusted += Number(isUntrusted(error));

@@ -1,6 +1,6 @@
 /** A client of Cutwater, which does what is easy to get wrong: retrying safely, failing over and resuming. */
 
-export { ACKED, Client } from "./client.js";
+export { Client } from "./client.js";
 export type {
   AddQueryOptions,
   AskOptions,
@@ -20,10 +20,12 @@ export type {
   Change,
   Cut,
   Explanation,
+  Head,
   Json,
   LatestWrite,
   Meta,
   Page,
+  Part,
   Pattern,
   Positions,
   Row,
@@ -35,7 +37,8 @@ export type {
   Waiting,
   WatchEvent,
 } from "./documents.js";
-export { Aborted, CutwaterError, InDoubt, Refused, Unavailable, Unresolved } from "./errors.js";
+export { Aborted, CutwaterError, InDoubt, Interrupted, Refused, Unavailable, Unresolved } from "./errors.js";
 export type { RuleError } from "./errors.js";
+export { ACKED, type Events } from "./events.js";
 export type { Clear, Collection, Rows, Transaction } from "./transaction.js";
 export type { Producer, ProducerOptions, Receipt } from "./producer.js";

@@ -84,13 +84,14 @@ function putBack(value: unknown, runs: readonly unknown[][]): unknown {
 }
 
 /** Lets timers and requests go on. A browser would delay a timer in a hidden page, but not a message. */
-function nextTask(): Promise<void> {
+export function nextTask(): Promise<void> {
   const { port1, port2 } = new MessageChannel();
   port2.postMessage(null);
   return new Promise((resolve) => (port1.onmessage = () => resolve(port1.close())));
 }
 
-function parseAtOnce(text: string): unknown {
+/** Reads a short document. */
+export function parseAtOnce(text: string): unknown {
   if (!MANY_DIGITS.test(text)) return JSON.parse(text);
   let isInString = false;
   const tagged = text.replace(ESCAPE_QUOTE_OR_LONG_INTEGER, (token) => {

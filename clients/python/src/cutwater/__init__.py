@@ -1,6 +1,6 @@
 """A client of Cutwater, which does what is easy to get wrong: retrying safely, failing over and resuming."""
 
-from .client import ACKED, Client
+from .client import Client
 from .documents import (
     Answer,
     Behind,
@@ -8,8 +8,10 @@ from .documents import (
     Change,
     Event,
     Explanation,
+    Head,
     LatestWrite,
     Page,
+    Part,
     Position,
     Positions,
     Row,
@@ -19,7 +21,8 @@ from .documents import (
     Supposed,
     Waiting,
 )
-from .errors import Aborted, Error, InDoubt, Refused, Unavailable, Unresolved
+from .errors import Aborted, Error, InDoubt, Interrupted, Refused, Unavailable, Unresolved
+from .events import ACKED, Events
 from .producer import Producer, Receipt
 
 __all__ = [
@@ -32,10 +35,14 @@ __all__ = [
     "Client",
     "Error",
     "Event",
+    "Events",
     "Explanation",
+    "Head",
     "InDoubt",
+    "Interrupted",
     "LatestWrite",
     "Page",
+    "Part",
     "Position",
     "Positions",
     "Producer",

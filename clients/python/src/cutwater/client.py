@@ -2,19 +2,15 @@
 
 import json
 import ssl
-import time
-from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
-from contextlib import suppress
-from typing import Any, Final, TypeVar
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Any, TypeVar
 
 import httpx
-from httpx_sse import EventSource, ServerSentEvent
 
 from .acknowledger import Acknowledger
 from .delivery import Origin, encode, latest_write, source_rows
 from .documents import (
     Answer,
-    Event,
     Explanation,
     LatestWrite,
     Page,
@@ -25,26 +21,16 @@ from .documents import (
     Supposed,
     Waiting,
     read_answer,
-    read_event,
     read_explanation,
     read_page,
     read_subscription,
     read_supposed,
-    read_waiting,
 )
 from .errors import Error, Refused
+from .events import ACKED, Events, Pieces, follow
 from .gateways import VERDICTS, Gateways, pause, segment
 from .parsing import parse
 from .producer import BUFFER_BYTES, Producer
-from .vector import Vector
-
-ACKED: Final = "acked"
-"""As `after`: the cursor that was last acknowledged for the queries."""
-
-LONGEST_SILENCE = 7.0
-"""A live stream carries something at least every 5 s."""
-PASSING = {"unavailable", "token_expired"}
-"""The codes of an `error` event after which another stream may do better."""
 
 _Stamped = TypeVar("_Stamped", bound=Stamp)
 
@@ -54,6 +40,7 @@ class Client:
 
     `token` may be a function that gives a fresh one. A call is repeated for `timeout` seconds, which may be
     `math.inf`, before it raises `Unavailable`. `tls` says whom to trust, if not the usual authorities.
+    If the function gives a token that has expired, `on_expired` gets that, and the function is asked again for 5 s.
     """
 
     def __init__(
@@ -63,9 +50,10 @@ class Client:
         *,
         timeout: float = 60.0,
         tls: ssl.SSLContext | None = None,
+        on_expired: Callable[[str], object] | None = None,
     ) -> None:
         urls = gateways.split(",") if isinstance(gateways, str) else gateways
-        self._gateways = Gateways(urls, token if callable(token) else lambda: token, timeout, tls)
+        self._gateways = Gateways(urls, token, timeout, tls, on_expired)
         self._unfinished: set[Producer] = set()
         """Those with something queued, or with a failure that nobody has heard of."""
         self._acknowledgers: set[Acknowledger] = set()
@@ -214,6 +202,7 @@ class Client:
         name: str,
         row: Sequence[str | int | None],
         *,
+        absent: bool = False,
         cursor: str | None = None,
         tenant: str | None = None,
         relation: str | None = None,
@@ -222,10 +211,12 @@ class Client:
     ) -> Explanation:
         """Why a row is in a query's answer, at a `cursor` or else at the latest cut.
 
+        If it is `absent`, why no row matches: `None` then stands for any value, and the likeliest causes come first.
         A tenant's explanation ends at its views. The operator's reaches the sources, and may be of a `tenant`'s query.
         One of more than `limit` nodes is cut off: to go on, give a `truncated` node's row, `relation` and `program`.
         """
         given = {"cursor": cursor, "tenant": tenant, "relation": relation, "program": program, "limit": limit}
+        given |= {"absent": absent or None}
         body = {"row": list(row)} | {key: value for key, value in given.items() if value is not None}
         return self._noted(read_explanation(self._gateways.send("POST", f"{_query(name)}/why", json=body).json()))
 
@@ -239,7 +230,7 @@ class Client:
         partial: bool = False,
         progress_ms: int = 1000,
         on_waiting: Callable[[Waiting], object] | None = None,
-    ) -> Generator[Event, None, None]:
+    ) -> Events:
         """Each event of some queries, once and in order, whatever becomes of the gateways.
 
         It begins with a snapshot, as `answer` would give it, or else with the diffs `after` a cursor or `ACKED`.
@@ -250,9 +241,13 @@ class Client:
         if any("," in name for name in queries):
             raise ValueError('a name has no comma; give each by itself, as in watch("a", "b")')
         fixed = {"queries": ",".join(queries), "progress_ms": progress_ms, "notices": "true"} | _partial(partial)
-        start = {"after": after} if after else self._snapshot(at_least, history, stale)
-        with self._gateways.sightings.checking(at_least or {}):
-            yield from self._events("watch", fixed, start, queries, on_waiting)
+
+        def pieces() -> Pieces:
+            start = {"after": after} if after else self._snapshot(at_least, history, stale)
+            with self._gateways.sightings.checking(at_least or {}):
+                yield from follow(self._gateways, "watch", fixed, start, queries, on_waiting)
+
+        return Events(pieces())
 
     def set_subscription(self, name: str, queries: str | Sequence[str], *, hold_above: int | None = None) -> int:
         """Makes or changes a subscription, and gives the first cut at which it has those queries, or with `"*"` all.
@@ -288,7 +283,7 @@ class Client:
         acknowledge: bool = True,
         partial: bool = False,
         on_waiting: Callable[[Waiting], object] | None = None,
-    ) -> Generator[Event, None, None]:
+    ) -> Events:
         """Each event of a subscription. One is acknowledged once the next is asked for, unless `acknowledge` is off.
 
         It goes on `after` a cursor, by default the acknowledged one. If there is none, it begins with a snapshot.
@@ -296,19 +291,29 @@ class Client:
         With a `lease` of so many seconds it waits until no other reader has one. If it loses that, it raises `Refused`.
         `partial` is as for `watch`.
         """
-        path, fixed = _subscription(name), _partial(partial)
+        return Events(self._subscribe(_subscription(name), _partial(partial), after, lease, acknowledge, on_waiting))
+
+    def _subscribe(
+        self,
+        path: str,
+        fixed: dict[str, Any],
+        after: str | None,
+        lease: float | None,
+        acknowledge: bool,
+        on_waiting: Callable[[Waiting], object] | None,
+    ) -> Pieces:
         with Acknowledger(self._gateways, path, lease, self._acknowledgers) as acknowledger:
             start, last_change = after, None if after == ACKED else after
             while True:
                 try:
                     where = {"after": start} if start else {}
-                    for event in self._events(f"{path}/events", fixed, where, (), on_waiting, acknowledger):
+                    for piece in follow(self._gateways, f"{path}/events", fixed, where, (), on_waiting, acknowledger):
                         acknowledger.check_lease()
-                        yield event
-                        last_change = last_change if event.kind == "progress" else event.cursor
-                        if acknowledge:
-                            since = last_change or event.cursor
-                            acknowledger.applied = {"cursor": event.cursor, "unchanged_since": since}
+                        yield piece
+                        if piece and piece.is_last and acknowledge:
+                            cursor = piece.head.cursor
+                            last_change = last_change if piece.head.kind == "progress" else cursor
+                            acknowledger.applied = {"cursor": cursor, "unchanged_since": last_change or cursor}
                 except Refused as refusal:
                     if refusal.code == "not_acked":
                         start = None
@@ -323,43 +328,6 @@ class Client:
         # A refusal for one of several queries says nothing of what an earlier attempt has done to the others.
         verdicts = VERDICTS if len(queries) == 1 else ()
         self._gateways.change("POST", "acks", verdicts, json={"queries": queries, "cursor": cursor})
-
-    def _events(
-        self,
-        path: str,
-        fixed: dict[str, Any],
-        start: dict[str, str],
-        queries: Sequence[str],
-        on_waiting: Callable[[Waiting], object] | None,
-        acknowledger: Acknowledger | None = None,
-    ) -> Generator[Event, None, None]:
-        """The events of one stream after another."""
-        last_change, resumes = start.get("after", ""), False
-        # The caller may have applied events that were never acknowledged.
-        replay = {"replay": "true"} if last_change == ACKED else {}
-        while True:
-            parameters = fixed | start | replay | (acknowledger.parameters() if acknowledger else {})
-            asked = time.monotonic()
-            waits = "after" not in start and ("at_least" in start or "stale" not in start)
-            with self._gateways.stream(
-                path, params=parameters, silence=LONGEST_SILENCE, waits=waits, resumes=resumes
-            ) as (stream, unread):
-                if acknowledger:
-                    acknowledger.on_opened(stream, asked)
-                resumes, vector = True, Vector()
-                for sent in _whole_events(stream, on_waiting):
-                    self._gateways.note_event()
-                    document = parse(sent.data)
-                    event = self._noted(read_event(sent.event, sent.id, document, queries))
-                    event = vector.complete(event, document.get("moved", False))
-                    del document
-                    start, replay = {"after": event.cursor}, {} if event.kind == "snapshot" else replay
-                    if event.kind == "progress":
-                        start["unchanged_since"] = last_change
-                    else:
-                        last_change = event.cursor
-                    with unread():
-                        yield event
 
     def _snapshot(self, at_least: Positions | None, history: str | None, stale: bool) -> dict[str, str]:
         parameters = {"stale": "ok"} if stale else {}
@@ -389,18 +357,6 @@ class Client:
             except Refused as refusal:
                 if refusal.code != "version_conflict":
                     raise
-
-
-def _whole_events(stream: httpx.Response, on_waiting: Callable[[Waiting], object] | None) -> Iterator[ServerSentEvent]:
-    """Ends where the stream can be resumed. An event that was cut off never happened."""
-    with suppress(httpx.TransportError):
-        for sent in EventSource(stream).iter_sse():
-            if sent.event in ("snapshot", "diff", "progress"):
-                yield sent
-            elif sent.event == "waiting" and on_waiting:
-                on_waiting(read_waiting(sent.json()))
-            elif sent.event == "error" and sent.json()["code"] not in PASSING:
-                raise Refused(sent.json())
 
 
 def _partial(is_ok: bool) -> dict[str, Any]:

@@ -1,6 +1,6 @@
 """What the cluster sends."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass, field, fields
 from datetime import datetime
 from typing import Any, Literal
@@ -86,12 +86,10 @@ class Cause:
 
 
 @dataclass(frozen=True)
-class Event(Stamp):
-    """One cut of a watch. A snapshot has the whole answers as inserts, and progress has no rows."""
+class Head(Stamp):
+    """All of an event but its rows."""
 
     kind: Literal["snapshot", "diff", "progress"]
-    changes: Mapping[str, Change]
-    """For each watched query, whether it changed or not. A subscription's diff has those that changed or are added."""
     merged: bool
     """Whether it stands for several diffs that were too old to be kept apart."""
     cause: Cause | None = None
@@ -102,6 +100,23 @@ class Event(Stamp):
     """Those that it has no more. Forget their answers first, as another query of the same name may be added."""
     lease: int | None = None
     """The number of the reader's lease."""
+
+
+@dataclass(frozen=True)
+class Event(Head):
+    """One cut of a watch. A snapshot has the whole answers as inserts, and progress has no rows."""
+
+    changes: Mapping[str, Change] = field(kw_only=True)
+    """For each watched query, whether it changed or not. A subscription's diff has those that changed or are added."""
+
+
+@dataclass(frozen=True)
+class Part:
+    """Some of an event's rows. A query may have many parts."""
+
+    query: str
+    insert: list[Row]
+    delete: list[Row]
 
 
 @dataclass(frozen=True)
@@ -118,10 +133,13 @@ class Supposed(Stamp):
 class Step:
     """One node of an explanation. Which of the optional fields it has depends on its kind."""
 
-    kind: Literal["rule", "view", "fact", "time", "absent", "aggregate", "truncated"]
+    kind: (
+        Literal["rule", "view", "fact", "time", "absent", "aggregate", "truncated"]
+        | Literal["no_other", "failed_rule", "missing", "failed_test", "blocked_by", "outranked"]
+    )
     relation: str
     row: tuple[str | int | None, ...]
-    """In an `absent` row or an `aggregate`, `None` stands for any value."""
+    """`None` stands for any value."""
     premises: tuple[int, ...] = ()
     """The indexes of the nodes that it rests on."""
     program: str | None = None
@@ -129,14 +147,14 @@ class Step:
     file: str | None = None
     line: int | None = None
     text: str | None = None
-    """A rule or an aggregate, as it is written."""
+    """A rule, a test or an aggregate, as it is written."""
     subsumed: bool = False
     """Whether a recursion derived it on the way to a better row."""
     source: str | None = None
     position: int | None = None
-    """Of the transaction that wrote a fact, if that is still kept."""
+    """Of the transaction that wrote a `fact` or deleted a `missing` one, if that is still kept."""
     value: str | int | None = None
-    """An aggregate's result."""
+    """An aggregate's result, or the better value by which a row is `outranked`."""
     rows: tuple[Row, ...] = ()
     """The first few rows that a `count` or a `sum` is over."""
     cut: int | None = None
@@ -144,11 +162,17 @@ class Step:
     time: datetime | None = None
     meta: Mapping[str, Any] | None = field(default=None, hash=False)
     """That transaction's."""
+    values: tuple[str | int | None, ...] = ()
+    """What a `failed_test` has compared."""
+    absent: bool = False
+    """Whether a `truncated` node is to be asked about as `absent`."""
+    partial: bool = False
+    """Whether it has further premises, which a higher `limit` would show."""
 
 
 @dataclass(frozen=True)
 class Explanation(Stamp):
-    """Why a row holds at one cut."""
+    """Why a row holds at one cut, or why none does."""
 
     nodes: tuple[Step, ...]
     """The first is the row."""
@@ -236,27 +260,19 @@ def read_explanation(document: Any) -> Explanation:
     return Explanation(document["cursor"], *_cut(document), tuple(map(step, document["nodes"])), stale=_stale(document))
 
 
-def read_event(kind: Any, cursor: str, document: Any, queries: Iterable[str]) -> Event:
-    def change(query: str) -> Change:
-        return _change(document["changes"].get(query, {}))
-
+def read_head(kind: Any, cursor: str, document: Any) -> Head:
     added, removed = (tuple(document.get(key, ())) for key in ("added", "removed"))
-    names = [*queries, *document.get("queries", added), *document["changes"]]
-    changes, named = {query: change(query) for query in names}, document.get("cause")
+    named = document.get("cause")
     cause = named and Cause(named["source"], named["position"], named.get("meta"))
-    return Event(
-        cursor,
-        *_cut(document),
-        kind,
-        changes,
-        document.get("merged", False),
-        cause,
-        added,
-        removed,
-        document.get("lease"),
-        stale=_stale(document),
-        behind=_behind(document),
-    )
+    rest = document.get("merged", False), cause, added, removed, document.get("lease")
+    return Head(cursor, *_cut(document), kind, *rest, stale=_stale(document), behind=_behind(document))
+
+
+def read_parts(document: Any) -> list[Part]:
+    return [
+        Part(query, list(map(tuple, change.get("insert", ()))), list(map(tuple, change.get("delete", ()))))
+        for query, change in document["changes"].items()
+    ]
 
 
 def _time(text: str) -> datetime:

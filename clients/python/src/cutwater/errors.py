@@ -23,6 +23,8 @@ class Refused(Error):
         """That of the response; none at the end of a watch."""
         self.limit: str | None = problem.get("limit")
         """The quota or other limit that was reached, if that is the reason."""
+        self.temporary: bool = problem.get("temporary", False)
+        """Whether a query has failed only until it fits again. A watch can then go on after its last cursor."""
 
 
 class Aborted(Error):
@@ -38,6 +40,13 @@ class Unavailable(Error):
 
     receipt: "Receipt | None" = None
     """From a `write`: its transaction is still being tried, and this says what becomes of it."""
+
+
+class Interrupted(Error):
+    """An event in parts was cut off, and so never happened. The watch goes on from the event before it."""
+
+    def __init__(self) -> None:
+        super().__init__("the event was cut off; undo what you have taken of it, and ask for the next")
 
 
 class InDoubt(Error):

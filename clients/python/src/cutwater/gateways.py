@@ -4,6 +4,7 @@ Every request of the interface can be repeated. So one whose outcome is unknown 
 answers or the timeout is over. While such an attempt is *in doubt*, the refusal of another is not the outcome.
 """
 
+import math
 import os
 import random
 import ssl
@@ -34,6 +35,8 @@ ANSWER_WITHIN = 35.0
 """A gateway may wait 30 s for positions before it answers."""
 LONGEST_PAUSE = 0.25
 """Pauses are random, so that the clients do not all come back at once after an outage."""
+RENEWED_WITHIN = 5.0
+"""For so long, a function for tokens is asked again if it gives one that has expired, as a cache may."""
 STEADY_STREAM = 1.0
 """A stream that has lasted for this long is resumed at once. One that keeps breaking is given a pause."""
 VERDICTS = {"cursor_gone", "query_conflict", "too_many_queries", "unknown_query", "unknown_subscription"}
@@ -57,14 +60,22 @@ class Doubt:
 
 
 class Gateways:
-    def __init__(self, urls: Sequence[str], token: Callable[[], str], timeout: float, tls: ssl.SSLContext | None):
+    def __init__(
+        self,
+        urls: Sequence[str],
+        token: str | Callable[[], str],
+        timeout: float,
+        tls: ssl.SSLContext | None,
+        on_expired: Callable[[str], object] | None,
+    ):
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError("give the gateways' addresses, such as http://127.0.0.1:7400")
         self._urls, self._count = urls, len(urls)
         self._was_served = False
         self._slow_connections: tuple[float, ...] = ()
         """When the last few have timed out. Some callers make one attempt at a time."""
-        self._token = token
+        self._token = token if callable(token) else lambda: token
+        self._on_expired, self._renewed_within = on_expired, min(RENEWED_WITHIN, timeout) if callable(token) else 0
         self.patience = timeout
         self.sightings = Sightings()
         self._tls = tls or httpx.create_ssl_context()
@@ -157,9 +168,11 @@ class Gateways:
         """Makes at least as many attempts as gateways were named. The gateway that answers is yet to be released."""
         self._leave_parents_connections()
         began, attempts, untrusted, location = time.monotonic(), 0, 0, ""
+        expired = math.inf
         while True:
             attempts += 1
-            authorization = f"Bearer {self._token().strip()}"
+            token = self._token()
+            authorization = f"Bearer {token.strip()}"
             slow = sum(began - at < SLOWNESS_LASTS for at in self._slow_connections)
             connect_within = max(attempts, 1 + slow) * FIRST_CONNECT_WITHIN
             timeout = httpx.Timeout(within, connect=min(connect_within, CONNECT_WITHIN))
@@ -180,6 +193,14 @@ class Gateways:
                 self._health.release(gateway)
                 if location or isinstance(error, Refused | httpx.ConnectError | httpx.ConnectTimeout):
                     doubt.attempts -= 1
+                if isinstance(error, Refused) and error.code == "token_expired":
+                    expired = min(expired, time.monotonic())
+                    if self._on_expired:
+                        self._on_expired(token)
+                    if time.monotonic() - expired < self._renewed_within:
+                        attempts -= 1
+                        pause()
+                        continue
                 if isinstance(error, httpx.InvalidURL) and "too long" in str(error):
                     raise Refused(TOO_LONG) from None
                 if not isinstance(error, httpx.TransportError | Unavailable):

@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from .documents import Event
+from .documents import Head
 
 
 class Vector:
@@ -14,7 +14,7 @@ class Vector:
         self._claims: dict[str, str] = {}
         """The items of that history by their sources, once an event has lacked some."""
 
-    def complete(self, event: Event, is_moved: bool) -> Event:
+    def complete(self, event: Head, is_moved: bool) -> Head:
         """Takes the next event, and gives it all positions and their history."""
         if not is_moved:
             self._positions, self._history, self._claims = dict(event.positions), event.history, {}

@@ -327,6 +327,13 @@ mod tests {
             assert_eq!(lines[..2], ["event: diff", "id: c"]);
             let data = Vec::from_iter(lines[2..].iter().map(|line| line.strip_prefix("data: ").unwrap())).join("\n");
             assert!(serde_json::from_str::<Value>(&data).unwrap()["changes"] == changes);
+            // The clients divide an event at such lines.
+            for (end, _) in rng.choose_multiple(data.match_indices("]\n"), 3) {
+                let closed: Value = serde_json::from_str(&format!("{},null]}}}}}}", &data[..=end])).unwrap();
+                let lists =
+                    closed["changes"].as_object().unwrap().values().flat_map(|it| [&it["insert"], &it["delete"]]);
+                assert_eq!(lists.filter_map(|list| list.as_array()?.last()).filter(|row| row.is_null()).count(), 1);
+            }
         }
     }
 }
