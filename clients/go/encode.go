@@ -1,0 +1,55 @@
+package cutwater
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"unicode/utf8"
+)
+
+// encode refuses what encoding/json would write as something else: a string that is no UTF-8, and bytes.
+func encode(document any) ([]byte, error) {
+	var text bytes.Buffer
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false)
+	// This comes first, as it refuses cycles.
+	if err := encoder.Encode(document); err != nil {
+		return nil, fmt.Errorf("cutwater: %w", err)
+	}
+	return text.Bytes(), checkText(reflect.ValueOf(document))
+}
+
+func checkText(value reflect.Value) (err error) {
+	if !value.IsValid() || value.Type().Implements(reflect.TypeFor[json.Marshaler]()) {
+		return nil
+	}
+	switch value.Kind() {
+	case reflect.String:
+		if !utf8.ValidString(value.String()) {
+			return fmt.Errorf("cutwater: a string must be UTF-8, unlike %.64q", value.String())
+		}
+	case reflect.Interface, reflect.Pointer:
+		return checkText(value.Elem())
+	case reflect.Slice, reflect.Array:
+		if value.Type() == reflect.TypeFor[[]byte]() {
+			return fmt.Errorf("cutwater: %.64q would be written in base 64; make it a string", value.Bytes())
+		}
+		for index := 0; index < value.Len() && err == nil; index++ {
+			err = checkText(value.Index(index))
+		}
+	case reflect.Map:
+		for members := value.MapRange(); err == nil && members.Next(); {
+			if err = checkText(members.Key()); err == nil {
+				err = checkText(members.Value())
+			}
+		}
+	case reflect.Struct:
+		for index := 0; index < value.NumField() && err == nil; index++ {
+			if field := value.Type().Field(index); field.IsExported() && field.Tag.Get("json") != "-" {
+				err = checkText(value.Field(index))
+			}
+		}
+	}
+	return err
+}

@@ -1,0 +1,3 @@
+module cutwater
+
+go 1.24
