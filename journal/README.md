@@ -266,6 +266,9 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 
 ## Version 0.8
 
+- [One suite for four clients, and a client in Go](one-suite-for-four-clients.md)
+- [Large events in parts](large-events-in-parts.md)
+- [Connectors for other people's software](connectors-for-other-software.md)
 - [Breaking the fixes of 0.8](breaking-the-fixes-of-0.8.md)
 - [The tests that changed in version 0.8](changed-tests-of-version-0.8.md)
 - [Handicaps, and a gate that waits for no disk](handicaps.md)

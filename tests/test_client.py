@@ -10,7 +10,7 @@ from itertools import chain, repeat
 import httpx
 import pytest
 from cluster import wait_for
-from cutwater import ACKED, Change, Client, Refused, Unavailable
+from cutwater import Client, Refused, Unavailable
 from cutwater.health import Health
 
 ROUTE = {"route": [("acme", "edge", "vault")]}
@@ -55,13 +55,6 @@ def relay(gateway, until=None, delay=lambda: 0):
         hung_up.wait()
 
 
-def test_a_write_whose_answer_is_lost_is_applied_once(demo):
-    with relay(demo.gateways[0], until=b"HTTP/1.1 200") as lossy:
-        producer = Client([lossy, demo.gateways[1]], demo.token("source:infra")).producer("infra")
-        assert producer.write(insert=ROUTE) == 2
-    assert producer.write(insert=ROUTE) == 3
-
-
 def test_a_write_that_was_given_up_can_be_repeated_under_its_name_and_seq(demo):
     with relay(demo.gateways[0], until=b"HTTP/1.1 200") as lossy:
         impatient = Client(lossy, demo.token("source:infra"), timeout=0).producer("infra", "ingest", seq=0)
@@ -69,27 +62,6 @@ def test_a_write_that_was_given_up_can_be_repeated_under_its_name_and_seq(demo):
             impatient.write(insert=ROUTE)
     assert impatient.seq == 1
     assert demo.client("source:infra").producer("infra", "ingest", seq=0).write(insert=ROUTE) == 2
-
-
-def test_an_event_that_is_cut_off_comes_whole_from_the_next_gateway(demo):
-    with relay(demo.gateways[0], until=b"5432") as lossy:
-        watch = Client([lossy, demo.gateways[1]], demo.token("tenant:acme")).watch("alarms", at_least=FIRST_ROWS)
-        assert next(watch).kind == "snapshot"
-        position = demo.infra().write(insert=ROUTE)
-        diff = next_diff(watch)
-    assert (diff.kind, diff.positions["infra"], diff.changes) == (
-        "diff",
-        position,
-        {"alarms": Change(DATABASE, NOTHING)},
-    )
-
-
-def test_a_watch_leaves_a_gateway_that_is_silent(demo):
-    watch = demo.client("tenant:acme").watch("alarms", at_least=FIRST_ROWS)
-    next(watch)
-    demo.signal(signal.SIGSTOP, "gateway-0")
-    Client(demo.gateways[1], demo.token("source:infra")).producer("infra").write(insert=ROUTE)
-    assert next_diff(watch).changes["alarms"].insert == DATABASE
 
 
 def test_a_client_that_was_told_of_one_gateway_learns_of_the_other(demo):
@@ -132,25 +104,6 @@ def test_a_zone_is_not_tried_twice_while_another_has_not_failed():
         health.note_failure(tried[-1])
     assert len({gateway.zone for gateway in tried[:3]}) == 3
     assert len(set(tried)) == 12
-
-
-def test_a_watch_outlives_its_token_only_if_it_can_get_another(demo):
-    lasting, first = demo.token("tenant:acme"), iter([demo.token("tenant:acme", "5s")])
-    renewed = Client(demo.gateways, lambda: next(first, lasting)).watch("alarms", at_least=FIRST_ROWS)
-    next(renewed)
-    with pytest.raises(Refused, match="expired"):
-        list(Client(demo.gateways, demo.token("tenant:acme", "5s")).watch("alarms", at_least=FIRST_ROWS))
-    demo.infra().write(insert=ROUTE)
-    assert next_diff(renewed).changes["alarms"].insert == DATABASE
-
-
-def test_a_watch_resumes_at_the_acknowledged_cursor(demo):
-    acme, infra = demo.client("tenant:acme"), demo.infra()
-    answer = acme.answer("alarms", at_least={"infra": infra.write(insert=ROUTE)})
-    assert answer.rows >= DATABASE
-    acme.acknowledge("alarms", cursor=answer.cursor)
-    infra.write(delete=ROUTE)
-    assert next_diff(acme.watch("alarms", after=ACKED)).changes["alarms"] == Change(NOTHING, DATABASE)
 
 
 def test_any_symbol_and_any_number_arrive_as_they_were_written(demo):

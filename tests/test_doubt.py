@@ -7,7 +7,6 @@ import subprocess
 import time
 from contextlib import ExitStack
 
-import cutwater
 import httpx
 import pytest
 from cluster import BINARY, Cluster, wait_for
@@ -82,26 +81,7 @@ def test_a_row_that_is_no_sequence_of_values_is_not_written_as_one(proxy):
             producer.write(insert={"listens": [mistake]})
 
 
-def test_the_refusal_of_a_retry_is_not_the_outcome_until_the_first_attempt_is_fenced(proxy):
-    client = proxy.client("source:infra")
-    producer, proxy.faults = client.producer("infra"), [mute, refuse]
-    assert producer.write(insert=row(2), checkpoint="kept") == 2
-
-    proxy.faults = [proxy.stall, refuse]
-    with pytest.raises(Refused):
-        producer.write(insert=row(3))
-    assert proxy.stalled.pop()().status_code == 409
-    assert client.latest_write("infra", producer.name).checkpoint == "kept"
-
-    proxy.faults = [proxy.stall, refuse, lambda fence: proxy.stalled.pop()() and fence()]
-    assert producer.write(insert=row(4)) == 4
-
-    proxy.faults = [mute, refuse]
-    with pytest.raises(cutwater.InDoubt):
-        client.producer("infra", "shared").write(insert=row(5))
-
-
-def test_nor_is_it_for_the_command(proxy):
+def test_the_refusal_of_a_retry_is_not_the_commands_outcome_until_the_first_attempt_is_fenced(proxy):
     def write(*faults, **header):
         proxy.faults = list(faults)
         return proxy.run("source:infra", "write", "infra", input=json.dumps({"insert": row(0)} | header))

@@ -1,62 +1,131 @@
-"""`cutwater subscription`, by each of the three clients. Their drivers take the same command line."""
+"""A program that uses one of the four clients, and does what a test tells it to. See tests/clients/README.md."""
 
 import json
+import os
 import subprocess
 import sys
+import threading
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from queue import SimpleQueue
 from typing import Any
 
-from . import BINARY, ROOT
-from .cluster import Cluster
-from .command import Command
-from .waiting import wait_for
+from .cluster import BINARY
+from .waiting import HarnessError
 
-FOLDER = ROOT / "tests/system/subscriptions"
-DRIVERS: dict[str, list[Any]] = {
-    "rust": [BINARY, "subscription"],
-    "python": [sys.executable, FOLDER / "driver.py"],
-    "typescript": ["node", FOLDER / "driver.mjs"],
-}
-FILES = {
-    "network.toml": "sources.s.schema = 's.dl'\nviews.e = { from = 's.e', public = true }",
-    "s.dl": ".decl e(x: number)",
-}
+LANGUAGES = "go", "python", "rust", "typescript"
+FOLDER = Path(os.environ.get("CUTWATER_DRIVERS", Path(BINARY).parents[1] / "drivers"))
+"""Where `scripts/install-drivers` has put them."""
+PATIENCE = 90
+
+
+class Failed(Exception):
+    """The client has given an error: the code of a refusal, or a kind such as `Unavailable`."""
+
+    def __init__(self, error: str, text: str) -> None:
+        super().__init__(f"{error}: {text}")
 
 
 class Driver:
-    """It acts for the tenant `t`, and reads the subscription `s`."""
+    """It runs until the test ends. A `token` that is a path is read for each request."""
 
-    def __init__(self, cluster: Cluster, words: list[Any]) -> None:
-        self.cluster, self.words = cluster, words
-        more = {"CUTWATER_TOKEN": cluster.token("tenant:t"), "PYTHONPATH": str(ROOT / "clients/python/src")}
-        self.environment = cluster.access() | more
+    def __init__(self, language: str, urls: Sequence[str], token: str | Path, timeout: float = 60) -> None:
+        commands: dict[str, list[Any]] = {
+            "go": [FOLDER / "go-driver"],
+            "python": [sys.executable, FOLDER / "python/driver.py"],
+            "rust": [FOLDER / "rust-driver"],
+            "typescript": ["node", FOLDER / "typescript/driver.mjs"],
+        }
+        if not (words := commands[language])[-1].exists():
+            raise HarnessError(f"there is no {words[-1]}; run `scripts/test install-drivers`")
+        command = [*words, ",".join(urls), token, str(timeout)]
+        self.language = language
+        self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self.notes: dict[str, list[Any]] = {"waiting": [], "part": [], "expired": []}
+        self.replies: SimpleQueue[Any] = SimpleQueue()
+        self._is_asked = False
+        threading.Thread(target=self._listen, daemon=True).start()
 
-    def run(self, *words: str) -> subprocess.CompletedProcess[str]:
-        return subprocess.run([*self.words, *words], env=self.environment, capture_output=True, text=True, timeout=90)
+    def _listen(self) -> None:
+        for line in map(json.loads, self.process.stdout or ()):
+            if (kind := next(iter(line))) in self.notes:
+                self.notes[kind].append(line[kind])
+            else:
+                self.replies.put(line)
+        self.replies.put({"error": "Ended", "text": "the driver has ended"})
 
-    def ok(self, *words: str) -> str:
-        done = self.run(*words)
-        assert done.returncode == 0, done.stderr
-        return done.stdout
+    def tell(self, do: str, **members: object) -> None:
+        assert self.process.stdin
+        self.process.stdin.write(json.dumps({"do": do, **members}).encode() + b"\n")
+        self.process.stdin.flush()
 
-    def state(self) -> Any:
-        return json.loads(self.ok("show", "s"))
+    def reply(self) -> Any:
+        reply = self.replies.get(timeout=PATIENCE)
+        if "error" in reply:
+            raise Failed(**reply)
+        return reply["ok"]
 
-    def read(self, *flags: str) -> Command:
-        return Command(*self.words, "read", "s", *flags, environment=self.environment)
+    def do(self, do: str, **members: object) -> Any:
+        self.tell(do, **members)
+        return self.reply()
 
-    def insert(self, *values: int) -> None:
-        self.cluster.write("s", insert={"e": [[value] for value in values]})
+    def close(self) -> None:
+        """Has it close its client, and end."""
+        assert self.process.stdin
+        self.process.stdin.close()
+        assert self.process.wait(PATIENCE) == 0
 
-    def await_ack(self, event: Any) -> None:
-        assert wait_for(
-            lambda: self.cluster.ok("tenant:t", "GET", "/v1/subscriptions/s")["unchanged_since"] == event["cursor"]
-        )
+    def write(self, **transaction: object) -> Any:
+        return self.do("write", transactions=[transaction])
 
+    def read(self, name: str, **read: object) -> Any:
+        return self.do("read", name=name, read={"limit": 1000} | read)
 
-def printed(reader: Command) -> list[Any]:
-    return [json.loads(line) for line in reader.said().split("\n")[:-1] if line.startswith('{"')]
+    def watch(self, *queries: str, after: str | None = None, way: str = "whole") -> "Driver":
+        self.do("watch", queries=queries, after=after, way=way)
+        return self
 
+    def subscribe(self, after: str | None = "acked", lease: int | None = None, **more: object) -> "Driver":
+        """Reads the subscription `s`."""
+        members = {"lease_ms": lease and 1000 * lease, "only_looks": False, "way": "whole"} | more
+        self.do("subscribe", name="s", after=after, **members)
+        return self
 
-def nth(reader: Command, index: int) -> Any:
-    assert wait_for(lambda: len(printed(reader)) > index), reader.said()
-    return printed(reader)[index]
+    def ask_for_next(self) -> None:
+        """Has it wait for the next event, which `next` then gives."""
+        if not self._is_asked:
+            self.notes["part"].clear()
+            self.tell("next")
+        self._is_asked = True
+
+    def next(self) -> Any:
+        """The next event, of any kind. Its `changes` have sorted rows, and no empty list."""
+        self.ask_for_next()
+        self._is_asked = False
+        event, changes = self.reply(), dict[str, dict[str, list[Any]]]()
+        whole = [change | {"query": query} for query, change in event.get("changes", {}).items()]
+        for part in whole + self.notes["part"]:
+            for sign in filter(part.get, ("insert", "delete")):
+                changes.setdefault(part["query"], {}).setdefault(sign, []).extend(part[sign])
+        for change in changes.values():
+            for rows in change.values():
+                rows.sort()
+        return event | {"changes": changes}
+
+    def next_change(self) -> Any:
+        """The next event that is no progress."""
+        while (event := self.next())["event"] == "progress":
+            pass
+        return event
+
+    def idle_until(self, condition: Callable[[], object]) -> None:
+        """Goes on asking for events, which must all be progress, until the condition holds."""
+        for _ in range(PATIENCE * 20):
+            self.ask_for_next()
+            if condition():
+                return
+            if not self.replies.empty():
+                assert (event := self.next())["event"] == "progress", event
+            time.sleep(0.05)
+        raise AssertionError(f"the condition did not hold within {PATIENCE} s")

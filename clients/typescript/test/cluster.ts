@@ -1,6 +1,5 @@
 /** A real cluster on free ports, which a test can break, and relays that spoil what a gateway sends. */
 
-import assert from "node:assert/strict";
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
@@ -167,8 +166,6 @@ export class Cluster {
 export interface Faults {
   /** The relay hangs up just before this text. */
   cutAt?: string | undefined;
-  /** Called when it does. */
-  onCut?: () => void;
   delayMs?: number;
 }
 
@@ -183,9 +180,7 @@ export function relay(test: TestContext, gateway: string, faults: Faults): Promi
         if (faults.delayMs) await sleep(faults.delayMs);
         const cut = faults.cutAt ? received.indexOf(faults.cutAt) : -1;
         near.write(cut < 0 ? received : received.subarray(0, cut));
-        if (cut < 0) continue;
-        faults.onCut?.();
-        break;
+        if (cut >= 0) break;
       }
     } catch {
       // One side has hung up.
@@ -193,20 +188,4 @@ export function relay(test: TestContext, gateway: string, faults: Faults): Promi
     near.end();
   });
   return listen(test, server);
-}
-
-/**
- * A client's options, with a relay to each gateway. The first to pass a text on hangs up before it, wherever the client
- * then is. `check` fails unless that has happened, and the client has sent its request again to the other.
- */
-export async function cutOnce(test: TestContext, cluster: Cluster, cutAt: string, path: string) {
-  const faults: Faults = { cutAt, onCut: () => (faults.cutAt = undefined) };
-  const gateways = await Promise.all(cluster.gateways.map((gateway) => relay(test, gateway, faults)));
-  const spying = test.mock.fn(fetch);
-  const check = () => {
-    assert.equal(faults.cutAt, undefined);
-    const urls = spying.mock.calls.map((call) => String(call.arguments[0])).filter((url) => url.includes(path));
-    assert.equal(new Set(urls.map((url) => new URL(url).origin)).size, 2);
-  };
-  return { options: { gateways, fetch: spying }, check };
 }

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Client, InDoubt, Refused, type Transaction, Unavailable, Unresolved } from "cutwater";
+import { Client, Refused, type Transaction, Unavailable, Unresolved } from "cutwater";
 import { Cluster, item, ITEMS, waitFor } from "./cluster.js";
 
 type Send = () => Promise<Response>;
@@ -27,13 +27,6 @@ function faulty() {
 const pass = (send: Send) => send();
 const drop = () => Promise.reject(new Error("no route to host"));
 const mute = (send: Send) => send().then(drop);
-const refuse = async () => {
-  const headers = { "content-type": "application/problem+json" };
-  return new Response(JSON.stringify({ code: "bad_body", detail: "no such relation", status: 400 }), {
-    status: 400,
-    headers,
-  });
-};
 const failure = (call: Promise<unknown>) =>
   call.then(
     () => assert.fail("it went well"),
@@ -117,22 +110,6 @@ test("a mistaken transaction is not written as something else", async (t) => {
     insert = item(1);
   })();
   assert.equal(await producer.write(fields), 1);
-});
-
-test("the refusal of a retry is not the outcome, until the first attempt is fenced", async (t) => {
-  const [cluster, network] = [await Cluster.start(t), faulty()];
-  const client = cluster.client("source:shop", { fetch: network.fetch });
-  const producer = client.producer("shop");
-  network.faults = [mute, refuse];
-  assert.equal(await producer.write({ insert: item(1) }), 1);
-
-  let late!: Send;
-  network.faults = [(send) => ((late = send), drop()), refuse];
-  await assert.rejects(producer.write({ insert: item(2) }), Refused);
-  assert.equal((await late()).status, 409);
-
-  network.faults = [mute, refuse];
-  await assert.rejects(client.producer("shop", { name: "shared" }).write({ insert: item(3) }), InDoubt);
 });
 
 test("what is queued is tried through an outage, and closing says what it gives up", async (t) => {

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { createServer } from "node:http";
 import { test } from "node:test";
 import { Aborted, Refused, Unavailable } from "cutwater";
-import { Cluster, cutOnce, type Faults, item, ITEMS, listen, relay, waitFor } from "./cluster.js";
+import { Cluster, type Faults, item, ITEMS, listen, relay, waitFor } from "./cluster.js";
 
 const BAD = { item: [["too few columns"]] };
 
@@ -20,16 +20,6 @@ function spy() {
   };
   return { fetch: spying, writes, release };
 }
-
-test("a write whose answer is lost is applied once", async (t) => {
-  const cluster = await Cluster.start(t);
-  const { options, check } = await cutOnce(t, cluster, '{"position', "/transactions");
-  const producer = cluster.client("source:shop", options).producer("shop");
-  assert.equal(await producer.write({ insert: item(1) }), 1);
-  assert.equal(await producer.write({ insert: item(1) }), 2);
-  check();
-  assert.deepEqual(await cluster.log(), [1, 1]);
-});
 
 test("what was given up is sent again unchanged, though more has come up", async (t) => {
   const cluster = await Cluster.start(t);

@@ -59,6 +59,10 @@ def test_each_installed_client_carries_a_write_to_its_diff(tmp_path):
     wheel = f"dist/cutwater-{version}-py3-none-any.whl"
     run(sys.executable, "-m", "pip", "install", "--no-deps", "--target", ".", wheel)
     run("npm", "install", "--prefix", ".", "--no-audit", f"./dist/cutwater-{version}.tgz")
+    for folder in f"cutwater-{version}.dist-info/licenses", "node_modules/cutwater":
+        assert (tmp_path / folder / "LICENSE").read_text() == (ROOT / "LICENSE").read_text()
+    # This one is for an installation from git. `scripts/test installed` tries that, and the other packages.
+    assert json.loads((ROOT / "package.json").read_text())["version"] == version
 
     with Cluster(FILES) as cluster:
         cluster.register("acme", "q", ".decl q(port: number) .output q q(p) :- open(_, p).")

@@ -1,23 +1,14 @@
 """Nothing that a source or a tenant may write stops a sink or a client."""
 
 import json
-import sys
 from hashlib import sha256
 
 import pytest
-from harness import ROOT, eventually, wait_for
-from harness.command import Command, start
+from harness import eventually, wait_for
+from harness.command import start
+from harness.odd_values import METAS, SPECIAL, TEXT
 from harness.sinks import ALARMS, Receiver, await_rows, error_of, select, start_sink, subscribe
 from harness.steps import run
-
-SPECIAL = "$serde_json::private::RawValue"
-TEXT = f'\0\r\n\x0b\x1c\x85\u2028\u2029\ufeff\uffff😀\\"data: 12345678901234567890 {SPECIAL}'
-METAS = [
-    {"labels": {"a": 1, SPECIAL: 1}},
-    {"labels": {"a": 1, SPECIAL: "[" * 126 + "]" * 126}},
-    {"list": [{"$serde_json::private::Number": "x"}], SPECIAL: 1},
-    {"__proto__": {"toJSON": 1}, "changes": None, TEXT: TEXT, "large": 1e300},
-]
 
 
 def write_each_meta(cluster):
@@ -41,18 +32,10 @@ def test_a_webhook_gets_each_meta_as_it_was_written(cluster):
     assert wait_for(lambda: [event["cause"]["meta"] for event in receiver.events[1:]] == METAS), sink.said()
 
 
-@pytest.mark.parametrize("client", ["rust", "python", "typescript"])
-def test_a_client_gets_each_meta_and_row_as_it_was_written(cluster, client):
-    drivers = ROOT / "tests/system/subscriptions"
-    words = {
-        "rust": [cluster.binary, "subscription"],
-        "python": [sys.executable, drivers / "driver.py"],
-        "typescript": ["node", drivers / "driver.mjs"],
-    }[client]
+def test_the_command_reads_each_meta_and_row_as_it_was_written(cluster):
     cursor = json.loads(run(cluster, "subscription", "read", "s", "--count", 1))["cursor"]
     write_each_meta(cluster)
-    more = {"CUTWATER_TOKEN": cluster.token("operator"), "PYTHONPATH": str(ROOT / "clients/python/src")}
-    reader = Command(*words, "read", "s", "--after", cursor, "--count", len(METAS), environment=cluster.access() | more)
+    reader = start(cluster, "subscription", "read", "s", "--after", cursor, "--count", len(METAS))
     assert reader.process.wait(90) == 0, reader.said()
     events = [json.loads(line) for line in reader.said().split("\n") if line.startswith("{")]
     assert [event["cause"]["meta"] for event in events] == METAS

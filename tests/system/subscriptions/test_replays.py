@@ -7,8 +7,8 @@ from itertools import islice
 import pytest
 from harness import Cluster, events, eventually, wait_for
 from harness.command import start
-from harness.drivers import DRIVERS, FILES, Driver, nth, printed
 from harness.steps import await_floor, is_served
+from harness.subscription_command import FILES, SubscriptionCommand, nth, printed
 
 ALL = ".decl a(x: number) .output a a(x) :- e(x)."
 T, S = "tenant:t", "/v1/subscriptions/s"
@@ -82,11 +82,10 @@ def get_ahead(cluster, target=f"{S}/events?", acks=f"{S}/acks", **more):
 
 
 @pytest.mark.bug(552)
-@pytest.mark.parametrize("language", DRIVERS)
-def test_a_client_has_the_right_rows_after_a_long_absence_and_then_gets_each_diff(cluster, language):
+def test_a_client_has_the_right_rows_after_a_long_absence_and_then_gets_each_diff(cluster):
     applied = get_ahead(cluster)
     outlast_retention(cluster)
-    client = Driver(cluster, DRIVERS[language])
+    client = SubscriptionCommand(cluster)
 
     reader = client.read("--lease", "20s")
     assert rows_after([*applied, nth(reader, 0)]) == {"all": [1, 4]}
@@ -169,7 +168,7 @@ def test_a_merged_diff_is_held_before_a_snapshot_takes_its_place_and_that_passes
     cluster.write("s", insert={"e": [[n] for n in range(10, 15)]})
     outlast_retention(cluster)
 
-    reader = Driver(cluster, DRIVERS["rust"]).read("--ack")
+    reader = SubscriptionCommand(cluster).read("--ack")
     assert nth(reader, 0).get("code") == "held"
     cluster.write("s", clear=["e"])
     cluster.ok(T, "POST", f"{S}/release", {"cursor": nth(reader, 0)["cursor"]})
@@ -235,9 +234,8 @@ def test_the_snapshot_after_a_provisional_id_is_of_its_cut_though_the_queries_ha
         assert rows_after([snapshot, *until(reading, lambda event: event.get("added"))]) == {"q": [2], "later": [2]}
 
 
-@pytest.mark.parametrize("language", DRIVERS)
-def test_an_order_gives_a_held_reader_one_snapshot(cluster, language):
-    client = Driver(cluster, DRIVERS[language])
+def test_an_order_gives_a_held_reader_one_snapshot(cluster):
+    client = SubscriptionCommand(cluster)
     client.ok("set", "s", "all", "--hold-above", "2")
     reader = client.read("--ack")
     client.await_ack(nth(reader, 0))
@@ -255,7 +253,7 @@ def test_an_order_gives_a_held_reader_one_snapshot(cluster, language):
 
 def test_a_token_for_one_subscription_orders_no_snapshot(cluster):
     token = cluster.cli("token", T, "--subscription", "s").stdout.strip()
-    refused = Driver(cluster, DRIVERS["rust"]).run("resnapshot", "s", "--token", token)
+    refused = SubscriptionCommand(cluster).run("resnapshot", "s", "--token", token)
     assert refused.returncode == 1 and "subscription" in refused.stderr
-    assert not json.loads(Driver(cluster, DRIVERS["rust"]).ok("show", "s"))["resnapshot"]
+    assert not json.loads(SubscriptionCommand(cluster).ok("show", "s"))["resnapshot"]
     assert cluster.call(T, "GET", f"{S}/events?after=resnapshot")[0] == 410

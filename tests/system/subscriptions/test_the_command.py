@@ -1,11 +1,11 @@
-"""One suite for the subscriptions of all three clients. Each has a driver that takes the same command line."""
+"""`cutwater subscription` changes and reads one. The libraries have their scenarios in tests/clients."""
 
 import json
 import signal
 
 import pytest
 from harness import Cluster, eventually, wait_for
-from harness.drivers import DRIVERS, FILES, Driver, nth, printed
+from harness.subscription_command import FILES, SubscriptionCommand, nth, printed
 
 
 def inserts(event):
@@ -14,12 +14,12 @@ def inserts(event):
     }
 
 
-@pytest.fixture(params=DRIVERS)
-def client(request):
+@pytest.fixture
+def client():
     with Cluster(FILES) as cluster:
         cluster.register("t", "all", ".decl a(x: number) .output a a(x) :- e(x).")
         cluster.register("t", "odd", ".decl a(x: number) .output a a(x) :- e(x), x % 2 = 1.")
-        yield Driver(cluster, DRIVERS[request.param])
+        yield SubscriptionCommand(cluster)
 
 
 def test_a_reader_follows_changes_and_holds_and_the_next_goes_on_where_it_was(client):

@@ -1,0 +1,124 @@
+"""Each transaction is written once and in order, and its writer is told no outcome that is not certain."""
+
+import json
+from contextlib import closing
+
+import pytest
+from harness import eventually
+from harness.drivers import Failed
+from harness.faulty_proxy import FaultyProxy, answer, drop, forward, mute, refuse, shorten
+from harness.steps import run
+
+WRITES = "/transactions"
+NO_RELATION = refuse(400, "bad_body")
+"""As once a revision has removed the relation."""
+
+
+def row(x):
+    return {"insert": {"e": [[x]]}}
+
+
+def logged(cluster):
+    """The number that each transaction in the log has inserted, or None."""
+    with closing(cluster.open("source:s", "GET", "/v1/sources/s/transactions?after=0&limit=10000")) as lines:
+        return [json.loads(line).get("insert", {}).get("e", [[None]])[0][0] for line in lines]
+
+
+def test_a_write_is_applied_once_whatever_becomes_of_its_attempts(cluster, proxy, start):
+    writer, elsewhere = start("source:s"), FaultyProxy(cluster)
+    # Only a known gateway may have the token.
+    redirect = answer(307, location=elsewhere.url + "/v1/sources/s/transactions")
+    for x, fault in enumerate([mute, drop, shorten(), answer(502), answer(429), redirect], 1):
+        proxy.next[WRITES] = [fault]
+        assert writer.write(**row(x)) == x
+        assert not proxy.next[WRITES]
+    assert logged(cluster) == [1, 2, 3, 4, 5, 6] and not elsewhere.seen("")
+    assert writer.write(**row(6)) == 7, "an equal write is a new one"
+
+
+def test_the_refusal_of_a_retry_is_not_the_outcome_until_the_first_attempt_is_fenced(cluster, proxy, start):
+    writer, stalled = start("source:s"), []
+    proxy.next[WRITES] = [mute, NO_RELATION]
+    assert writer.write(**row(1), checkpoint="kept") == 1
+
+    proxy.next[WRITES] = [stalled.append, NO_RELATION]
+    with pytest.raises(Failed, match="^bad_body"):
+        writer.write(**row(2))
+    late = stalled.pop()
+    assert late.ask().status == 409
+    assert writer.do("checkpoint", name=json.loads(late.body)["producer"]) == "kept"
+
+    proxy.next[WRITES] = [stalled.append, NO_RELATION, lambda fence: (mute(stalled.pop()), forward(fence))]
+    assert writer.write(**row(3)) == 3
+
+    writer.do("name", name="shared")
+    proxy.next[WRITES] = [mute, NO_RELATION]
+    with pytest.raises(Failed, match="^InDoubt"):
+        writer.write(**row(4))
+    assert logged(cluster) == [1, None, 3, 4]
+
+
+def test_after_a_write_without_an_outcome_nothing_is_written_until_its_caller_has_that(cluster, proxy, start):
+    writer = start("source:s", timeout=1)
+
+    def settled():
+        try:
+            return writer.do("settle")
+        except Failed as failure:
+            assert str(failure).startswith("Unavailable")
+            return None
+
+    for x, outage in (1, drop), (2, mute):
+        proxy.otherwise[WRITES] = outage
+        with pytest.raises(Failed, match="^Unavailable"):
+            writer.write(**row(x))
+        assert settled() is None
+        del proxy.otherwise[WRITES]
+        with pytest.raises(Failed, match="^Unresolved"):
+            writer.write(**row(x))
+        assert eventually(settled) == x
+    assert logged(cluster) == [1, 2]
+
+
+def test_a_refused_write_fails_alone_and_a_name_goes_on_where_it_left_off(cluster, start):
+    first, second = start("source:s"), start("source:s")
+    for writer in first, second:
+        writer.do("name", name="a/b c")
+    assert second.do("checkpoint", name="a/b c") is None
+    with pytest.raises(Failed, match="^bad_body"):
+        first.write(insert={"e": [["no number"]]})
+    assert first.write(**row(1), checkpoint="one") == 1
+    assert second.do("checkpoint", name="a/b c") == "one"
+    assert second.write(**row(1)) == 2
+
+    cluster.write("s", producer="parts", seq=1, continued=True, **row(3))
+    second.do("name", name="parts")
+    with pytest.raises(Failed, match="^(seq_conflict|Error): .*parts"):
+        second.write(**row(4))
+    assert logged(cluster) == [1, 1, 3]
+
+
+def test_each_transaction_is_written_once_and_in_order_while_nodes_are_killed(cluster, start):
+    writer, count = start("source:s", cluster.urls()), 0
+    for victim in "gateway-0", "log-0", "gateway-1", "log-1", "log-2":
+        writer.tell("send", transactions=[row(x) for x in range(count, count + 500)])
+        cluster.signal(victim)
+        assert writer.reply() == (count := count + 500)
+    assert logged(cluster) == list(range(count))
+
+
+def test_nothing_is_written_on_a_log_that_has_lost_earlier_writes(cluster, start):
+    writer, reader = start("source:s"), start()
+    writer.do("send", transactions=[row(1)])
+    cluster.await_cut("s", 1)
+    run(cluster, "backup", backup := cluster.folder / "backup")
+    writer.do("send", transactions=[row(2)])
+    undone = cluster.ok("tenant:t", "GET", "/v1/queries/all/answer")
+    cluster.restore(backup)
+    cluster.write("s", **row(3))
+
+    with pytest.raises(Failed, match="^seq_conflict"):
+        writer.do("send", transactions=[row(4)])
+    with pytest.raises(Failed, match="^position_gone"):
+        reader.read("all", at_least={"s": 2}, history=undone["history"])
+    assert reader.read("all") == [[[1], [3]]]
