@@ -323,6 +323,9 @@ pub struct Source {
     pub held_by: BTreeSet<String>,
     /// Whether it has been silent for longer than expected.
     pub stale: bool,
+    /// Whether it takes no writes, as two of its log servers are out of reach or wait for others.
+    #[serde(default)]
+    pub lacks_quorum: bool,
 }
 
 /// A relation of a source.

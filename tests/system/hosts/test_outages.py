@@ -126,3 +126,25 @@ def test_a_retry_has_the_same_history_at_a_leader_that_has_heard_no_cut(is_cut_l
         retry = cluster.ok("source:s", "POST", "/v1/sources/s/transactions", write)
         assert retry["position"] == first["position"]
         assert retry == first, "the retry has another history"
+
+
+@pytest.mark.bug(850)
+def test_status_fails_while_a_source_has_no_quorum():
+    with Cluster(FILES, "--log-servers", 6, "--gateways", 1, "--shards", 1) as cluster:
+        cluster.write("s")
+        first, second, _ = cluster.ok("operator", "GET", "/v1/status")["sources"][0]["nodes"]
+
+        def health(name):
+            return next(
+                it["health"] for it in cluster.ok("operator", "GET", "/v1/status")["nodes"] if it["name"] == name
+            )
+
+        cluster.signal(first, signal.SIGSTOP)
+        eventually(lambda: health(first) == "silent" and cluster.cli("status").returncode == 0)
+        cluster.signal(second, signal.SIGSTOP)
+        eventually(lambda: health(second) == "silent")
+        done = cluster.cli("status")
+        assert done.returncode == 1 and "no writes to s are taken" in done.stderr
+        cluster.signal(second, signal.SIGCONT)
+        eventually(lambda: cluster.cli("status").returncode == 0)
+        cluster.write("s")

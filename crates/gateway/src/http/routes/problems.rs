@@ -95,6 +95,12 @@ fn describe_cause(ProgramFailure { out_of_work, error, relation, memory, .. }: &
 fn of_sources(status: &Status, found: &mut Vec<ClusterProblem>) {
     for source in &status.sources {
         let name = &source.name;
+        if source.lacks_quorum {
+            let text = format!(
+                "no writes to {name} are taken, for want of two log servers. See \"When a log has no quorum\" in docs/operations.md"
+            );
+            found.push(ClusterProblem { source: Some(name.clone()), ..problem(Severity::Critical, text) });
+        }
         let mut add =
             |text| found.push(ClusterProblem { source: Some(name.clone()), ..problem(Severity::Error, text) });
         if !source.held_by.is_empty() {

@@ -188,6 +188,7 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
         name: source.name.clone(),
         relations: describe_relations(source),
         stale: status.stale.contains(&SourceId(index)),
+        lacks_quorum: false,
         held_by: source_reports(status, SourceId(index)).flat_map(|report| report.holders.clone()).collect(),
         nodes: names(&nodes, &layout.copies(Publisher::Source(SourceId(index)))),
     };

@@ -49,10 +49,17 @@ impl Waits {
 
     /// Adds them to the status of a cluster whose cuts go on.
     pub(super) fn add_to(&self, status: &mut Status, layout: &Layout) {
-        let mut unwell = BTreeSet::new();
+        let (mut unwell, mut absent) = (BTreeSet::new(), BTreeSet::new());
         for (id, node) in layout.nodes.keys().zip(&mut status.nodes).filter(|(_, it)| it.health != Health::Healthy) {
             unwell.insert(id);
             node.why = self.0.get(id).and_then(Option::as_ref).map(|waiting| waiting.text().to_owned());
+            // A new leader of the cut log has heard no reports yet, so silence alone proves nothing.
+            if node.why.is_some() || !self.0.contains_key(id) {
+                absent.insert(&node.name);
+            }
+        }
+        for source in &mut status.sources {
+            source.lacks_quorum = source.nodes.iter().filter(|it| absent.contains(it)).count() > source.nodes.len() / 2;
         }
         let sets = layout.families().into_iter().map(|family| family.copies.concat());
         let stopped = sets.filter(|set| set.iter().filter(|id| unwell.contains(id)).count() > set.len() / 2);
