@@ -88,6 +88,7 @@ Two of the runs without were disturbed, so these do not show whether the archive
 A restore of a cut within the traffic took 29.6 s, and all nodes served after 58.1 s. Ten tenants' answers were those that the old cluster had given at that cut. One `ask --archive` took 38.5 s, and was equal too.
 
 **A miss:** before the traffic began, the lag reached 67 s there, and 4 to 6 s for the reference. Until the first backup it counts from the cluster's start, which may be all of the latter.
-For `estate` the run does not tell a late first backup from an archiver that fell behind the load. It copies one record at a time, and waits for each round of pages before it asks for the next.
+A later run at scale 0.15 showed that it is all of the former too. The lag rose evenly to 36 s, and fell to 0.2 s when the first backup was archived, 8 s after the load had ended.
+So an archiver that is started during a bulk load protects nothing until about its end. Why that backup takes so long was not traced.
 
 The drill's test lost 0.27 s and 31 of 3,338 writes in one run, with a debug build and SeaweedFS on loopback.
