@@ -8,7 +8,7 @@ use cutwater_api::{
 };
 use cutwater_protocol::Waiting;
 use cutwater_runtime::NodeId;
-use cutwater_topology::{Layout, NodeKind};
+use cutwater_topology::{Layout, NodeKind, Publisher};
 
 use crate::{Refusal, Reply, Request, http::AppState};
 
@@ -50,11 +50,14 @@ impl Waits {
     /// Adds them to the status of a cluster whose cuts go on.
     pub(super) fn add_to(&self, status: &mut Status, layout: &Layout) {
         let (mut unwell, mut absent) = (BTreeSet::new(), BTreeSet::new());
+        // The cut log has just answered. If most of its servers have not, this gateway is the slow one.
+        let of_cuts = layout.copies(Publisher::Cuts);
+        let is_prompt = of_cuts.iter().filter(|id| self.0.contains_key(id)).count() > of_cuts.len() / 2;
         for (id, node) in layout.nodes.keys().zip(&mut status.nodes).filter(|(_, it)| it.health != Health::Healthy) {
             unwell.insert(id);
             node.why = self.0.get(id).and_then(Option::as_ref).map(|waiting| waiting.text().to_owned());
             // A new leader of the cut log has heard no reports yet, so silence alone proves nothing.
-            if node.why.is_some() || !self.0.contains_key(id) {
+            if node.why.is_some() || is_prompt && !self.0.contains_key(id) {
                 absent.insert(&node.name);
             }
         }
