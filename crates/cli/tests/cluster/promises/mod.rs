@@ -177,16 +177,17 @@ fn a_new_secret_voids_tokens_and_cursors_but_no_acknowledgement() {
 
 #[test]
 fn a_runaway_is_ended_and_stays_so_through_faults_while_a_large_query_goes_on() {
-    const RUNAWAY: &str = ".decl n(x: number)\n.output n\nn(0).\nn(x + 1) :- n(x).\n";
     // With its side and its count, the square of the long form is just under ten million derived rows.
-    let side = if long_form().is_some() { 3161 } else { 300 };
+    // The runaway reaches the default quota in either form. At one row a round, that takes four times the CPU.
+    let (side, width) = if long_form().is_some() { (3161, 1) } else { (300, 64) };
+    let runaway = format!(".decl n(x: number)\n.output n\nn(x) :- x = range(0, {width}).\nn(x + {width}) :- n(x).\n");
     let large = format!(
         ".decl side(a: number)\nside(a) :- a = range(0, {side}).\n.decl square(a: number, b: number)\n\
          square(a, b) :- side(a), side(b).\n.decl size(n: number)\n.output size\nsize(n) :- n = count : {{ square(_, _) }}.\n"
     );
     Trial::start(4).under_load(|trial, load| {
         let (mut greedy, mut whale) = (trial.caller(load, "greedy"), trial.caller(load, "whale"));
-        greedy.retry(Method::PUT, "queries/runaway", RUNAWAY);
+        greedy.retry(Method::PUT, "queries/runaway", &runaway);
         whale.retry(Method::PUT, "queries/large", &large);
         for fault in [Fault::Kill, Fault::EmptyDisk] {
             trial.inject_and_heal(load, fault, trial.named(&["query"]));
