@@ -125,9 +125,16 @@ fn programs_with_a_large_fan_in_keep_away_from_one_another_and_from_servers() {
         layout.nodes.values().filter(|node| !is_light(&node.name)).partition(|node| node.name.starts_with("relay-"));
     let hosts = BTreeSet::from_iter(heavy.iter().map(|node| &node.host));
     assert_eq!(hosts.len(), heavy.len());
-    // Relays go where the small programs are, and those keep away from servers.
-    let servers = Vec::from_iter(heavy.iter().filter(|node| !matches!(node.kind, NodeKind::Program { .. })));
-    assert!(relays.iter().all(|relay| servers.iter().all(|server| server.host != relay.host)));
+    // A host has a relay for the sake of its own small programs. So none is beside a server, and a large program has at most that one.
+    for node in heavy {
+        let beside = Vec::from_iter(relays.iter().filter(|relay| relay.host == node.host));
+        let [relay, ref further @ ..] = beside[..] else { continue };
+        let NodeKind::Relay { copy: served, .. } = relay.kind else { panic!("{} is no relay", relay.name) };
+        let is_served = |kind: &NodeKind| matches!(*kind, NodeKind::Program { copy, .. } if copy == served);
+        let programs = layout.nodes_on(&node.host).filter(|(_, it)| is_served(&it.kind)).count();
+        let is_program = matches!(node.kind, NodeKind::Program { .. });
+        assert!(is_program && further.is_empty() && programs >= 8, "{} is beside {}", relay.name, node.name);
+    }
 }
 
 #[test]
