@@ -16,13 +16,12 @@ const SECOND: Duration = Duration::from_secs(1);
 const WRITERS: usize = 3;
 
 /// Tells a story of a cluster with one program and `--wait 20ms`, whose pace is 4 ms under load and 16 at the slowest.
-fn while_written(story: impl AsyncFnOnce(&Cluster, &[NodeId])) {
+fn while_written(has_new_rows: bool, story: impl AsyncFnOnce(&Cluster, &[NodeId])) {
     let cluster = &start(vec![program(PASS_ON, &[SOURCE], false)], 2, 600 * SECOND);
     cluster.wait.set(Duration::from_millis(20));
     cluster.layout.copies(Publisher::Cuts).into_iter().for_each(|server| cluster.world().restart(server));
     let (programs, count) = (nodes(cluster, |kind| matches!(kind, NodeKind::Program { .. })), &Cell::new(0));
-    // New rows would outrun a cramped link's credit, and that is an overload, and no queue of cuts.
-    let next = || if IS_CRAMPED { 0 } else { count.replace(count.get() + 1) };
+    let next = || count.replace(count.get() + u64::from(has_new_rows));
     let writer = |_| {
         task(async {
             loop {
@@ -44,7 +43,8 @@ async fn cuts_after(cluster: &Cluster, seconds: u32) -> u64 {
 
 #[test]
 fn the_pace_slows_for_a_load_and_further_while_cuts_queue_and_then_comes_back() {
-    while_written(async |cluster, programs| {
+    // New rows would outrun a cramped link's credit, and that is an overload, and no queue of cuts.
+    while_written(!IS_CRAMPED, async |cluster, programs| {
         let delay = |delay| programs.iter().for_each(|&node| cluster.world().delay_messages(node, delay));
         let light = cuts_after(cluster, 4).await;
         assert!(light > 300, "{light}");
@@ -65,7 +65,7 @@ fn the_pace_slows_for_a_load_and_further_while_cuts_queue_and_then_comes_back() 
 
 #[test]
 fn a_program_that_stands_still_does_not_slow_the_pace() {
-    while_written(async |cluster, programs| {
+    while_written(true, async |cluster, programs| {
         let gateways = nodes(cluster, |kind| *kind == NodeKind::Gateway);
         cluster.world().set_cores_used(gateways[0], 3);
         cluster.sleep(4 * SECOND).await;
