@@ -65,3 +65,29 @@ pub(crate) async fn cut_moves_short(nemesis: &Nemesis<'_>, mut rng: Rng) {
         nemesis.heal(&struck, fault == Fault::Partition);
     }
 }
+
+/// In the seeds a copy has caught up before the controller looks. Here the new servers are far away, and the old ones stall at the seal.
+#[test]
+fn a_log_moves_with_the_writes_that_its_copies_lacked_when_it_was_sealed() {
+    use cutwater_topology::SourceId;
+
+    crate::moves::tell(6, async |cluster, rng| {
+        let (log, first_set) = (Publisher::Source(SourceId(0)), cluster.replicas(Publisher::Cuts));
+        let until = async |is_due: &dyn Fn() -> bool| _ = cluster.wait(Duration::MAX, || is_due().then_some(())).await;
+        let delay = |delay| first_set.iter().for_each(|&server| cluster.world().delay_messages(server, delay));
+        for _ in 0..3 {
+            record(cluster, rng, &HostChange::LogServers(6)).await;
+            until(&|| cluster.catalog().layout.copies(log) != cluster.layout.copies(log)).await;
+            cluster.sleep(PAUSE / 10).await;
+            let old = cluster.replicas(log);
+            record(cluster, rng, &HostChange::LogServers(3)).await;
+            delay(Duration::from_millis(50));
+            until(&|| cluster.catalog().logs.moving.as_ref().is_some_and(|it| it.is_sealing)).await;
+            old.iter().for_each(|&server| cluster.world().pause(server));
+            cluster.sleep(Duration::from_millis(1500)).await;
+            old.iter().for_each(|&server| cluster.world().resume(server));
+            delay(Duration::ZERO);
+            until(&|| cluster.catalog().layout.log_sets().len() == 1).await;
+        }
+    });
+}

@@ -1,6 +1,6 @@
 //! Logs that are idle, and so sleep.
 
-use cutwater_log::Settings;
+use cutwater_log::{LogServer, Settings};
 use cutwater_protocol::Position;
 use cutwater_runtime::simulated::World;
 use cutwater_topology::{Publisher, SourceId};
@@ -52,6 +52,18 @@ fn a_log_that_sleeps_replaces_a_lost_leader_unasked_and_sleeps_again_without_it(
         assert_eq!(asleep(&mut cluster), [3; 2]);
         assert_eq!(cluster.write(SOURCE), Position(2));
     }
+}
+
+/// No link closes, and no follower is there to find it slow. Only their silence can wake it.
+#[test]
+fn a_leader_that_sleeps_steps_down_once_both_followers_are_silent() {
+    let mut cluster = idle_cluster();
+    let [leader, followers @ ..] = cluster.leader_first(LOG);
+    followers.iter().for_each(|&follower| cluster.world.pause(follower));
+    cluster.world.run_for(4 * SECOND);
+    assert_eq!(cluster.world.role::<LogServer>(leader).leading(), []);
+    followers.iter().for_each(|&follower| cluster.world.resume(follower));
+    assert_eq!(cluster.write(SOURCE), Position(2));
 }
 
 #[test]

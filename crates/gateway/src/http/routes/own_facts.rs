@@ -92,3 +92,35 @@ pub(super) fn requests_in(batch: &Batch) -> usize {
 fn is_own(tenant: &str, row: Row<'_>) -> bool {
     row.values().next() == Some(tenant.into())
 }
+
+#[cfg(test)]
+mod tests {
+    use cutwater_topology::Definition;
+
+    use super::*;
+    use crate::http::decode::{BodyKind, parse};
+
+    /// Why `acme` may not write this.
+    fn refusal(body: &str) -> Option<ErrorCode> {
+        let network = "sources.s = { schema = 's.dl', tenant_column = 't' }";
+        let network = Network::check(&Definition::new(network, [("s.dl", ".decl r(t: symbol, n: number)")])).unwrap();
+        let write = parse((&network, None), &network.sources[0], BodyKind::Transaction, body.as_bytes()).unwrap();
+        own_batch(&network, SourceId(0), "acme", write.batch).err().map(|refusal| refusal.code)
+    }
+
+    #[test]
+    fn a_write_is_refused_wherever_in_it_another_tenant_is_named() {
+        let write = |tenants: [&str; 6]| {
+            let [a, b, c, d, e, f] = tenants;
+            let clear = |tenant| format!(r#"{{"relation": "r", "where": {{"t": "{tenant}"}}}}"#);
+            let rows = |one, other| format!(r#"{{"r": [["{one}", 1], ["{other}", 2]]}}"#);
+            format!(r#"{{"clear": [{}, {}], "delete": {}, "insert": {}}}"#, clear(a), clear(b), rows(c, d), rows(e, f))
+        };
+        assert_eq!(refusal(&write(["acme"; 6])), None);
+        for (at, other) in (0..6).flat_map(|at| ["zeta", "acm", "acme2", ""].map(|other| (at, other))) {
+            let body = write(std::array::from_fn(|index| if index == at { other } else { "acme" }));
+            assert_eq!(refusal(&body), Some(ErrorCode::Forbidden), "{body}");
+        }
+        assert_eq!(refusal(r#"{"clear": ["r"]}"#), Some(ErrorCode::Forbidden));
+    }
+}
