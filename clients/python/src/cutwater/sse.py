@@ -10,8 +10,8 @@ from typing import Any, NamedTuple
 
 KINDS = "snapshot", "diff", "progress"
 """Those that have `changes`."""
-FRAGMENT_BYTES = 1 << 16
-"""An event is divided once so much of it has come. No other thread runs while a fragment is parsed."""
+FRAGMENT_BYTES = 1 << 13
+"""An event is divided once so much of it has come. Few rows then live long enough to meet the garbage collector."""
 
 
 class Fragment(NamedTuple):
