@@ -64,7 +64,7 @@ type Client struct {
 // New makes a client, and sends nothing yet.
 func New(config Config) (*Client, error) {
 	if (config.Token == "") == (config.TokenFunc == nil) {
-		return nil, errors.New("cutwater: give either a token or a function for tokens")
+		return nil, errors.New("cutwater: give either a token or a function for tokens; for FromEnvironment, set CUTWATER_TOKEN or CUTWATER_TOKEN_FILE")
 	}
 	transport := &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,

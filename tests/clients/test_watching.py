@@ -6,7 +6,7 @@ import time
 import pytest
 from harness import events
 from harness.drivers import Failed
-from harness.faulty_proxy import cut_at, refuse
+from harness.faulty_proxy import FaultyProxy, cut_at, mute, refuse
 
 
 def inserted(*values):
@@ -26,6 +26,18 @@ def test_a_stream_that_breaks_goes_on_after_the_last_whole_event(cluster, proxy,
     assert not proxy.next["/watch"]
     # The id of progress expires, unless the gateway knows that nothing has changed since an earlier one.
     assert proxy.seen("/watch")[1].parameters["unchanged_since"] == snapshot["cursor"]
+
+
+def test_what_one_gateway_has_failed_at_is_asked_of_the_other(cluster, proxy, start):
+    # Whichever gets the first request has the fault.
+    other = FaultyProxy(cluster)
+    other.next = proxy.next = {"/watch": [cut_at(b"[[7]]")], "/transactions": [mute]}
+    urls = [proxy.url, other.url]
+    watch = start(urls=urls).watch("all")
+    watch.next()
+    assert start("source:s", urls).write(insert={"e": [[7]]}) == 1
+    assert watch.next_change()["changes"] == inserted(7)
+    assert all(each.seen(ending) for each in (proxy, other) for ending in proxy.next)
 
 
 def test_a_client_that_was_told_of_one_gateway_goes_to_the_other_when_that_is_silent(cluster, start):

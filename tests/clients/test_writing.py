@@ -98,6 +98,20 @@ def test_a_refused_write_fails_alone_and_a_name_goes_on_where_it_left_off(cluste
     assert logged(cluster) == [1, 1, 3]
 
 
+def test_each_member_of_a_transaction_takes_effect(cluster, proxy, start):
+    writer, reader = start("source:s"), start()
+    first = writer.write(insert={"pair": [["a", 1], ["a", 2], ["b", 3], ["b", 4]], "e": []})
+    account = {"relation": "pair", "where": {"name": "a"}}
+    writer.write(clear=[account], delete={"pair": [["b", 3]]}, insert={"pair": [["a", 5]]}, if_positions={"s": first})
+    with pytest.raises(Failed, match="^source_changed"):
+        writer.write(**row(1), if_positions={"s": first})
+    assert reader.read("pairs") == [[["a", 5], ["b", 4]]]
+
+    members = {"alone": True, "meta": {"user": "ann"}, "follows": {"quiet": cluster.write("quiet")}}
+    assert writer.write(**row(1), **members) == 3
+    assert members.items() <= json.loads(proxy.seen(WRITES)[-1].body).items()
+
+
 def test_each_transaction_is_written_once_and_in_order_while_nodes_are_killed(cluster, start):
     writer, count = start("source:s", cluster.urls()), 0
     for victim in "gateway-0", "log-0", "gateway-1", "log-1", "log-2":

@@ -22,8 +22,8 @@ function follow(stream, way) {
 const commands = {
   name: ({ name }) => void (producer = client.producer("s", { name })),
   checkpoint: async ({ name }) => (await client.latestWrite("s", name))?.checkpoint,
-  write: ({ transactions }) =>
-    producer.write(transactions[0]).catch((error) => {
+  write: ({ transactions: [{ if_positions, ...rest }] }) =>
+    producer.write({ ...rest, ifPositions: if_positions }).catch((error) => {
       if (error instanceof Unavailable) receipt = error.receipt;
       throw error;
     }),

@@ -17,7 +17,7 @@ type object = map[string]any
 
 type command struct {
 	Do, Name, After, Cursor, Way string
-	Transactions                 []cutwater.Transaction
+	Transactions                 []transaction
 	Read                         struct {
 		cutwater.ReadOptions
 		AtLeast map[string]uint64 `json:"at_least"`
@@ -26,6 +26,23 @@ type command struct {
 	Queries   []string
 	LeaseMs   int64 `json:"lease_ms"`
 	OnlyLooks bool  `json:"only_looks"`
+}
+
+// A transaction is as the interface has it.
+type transaction struct {
+	cutwater.Transaction
+	Follows     map[string]uint64
+	IfPositions map[string]uint64 `json:"if_positions"`
+}
+
+func (t transaction) convert() cutwater.Transaction {
+	for source, number := range t.Follows {
+		t.Transaction.Follows = append(t.Transaction.Follows, cutwater.Position{Source: source, Number: number})
+	}
+	for source, number := range t.IfPositions {
+		t.IfPosition = &cutwater.Position{Source: source, Number: number}
+	}
+	return t.Transaction
 }
 
 type driver struct {
@@ -104,7 +121,11 @@ func (d *driver) run(ctx context.Context, c command) (any, error) {
 		}
 		return latest.Checkpoint, err
 	case "write", "send":
-		position, err := d.producer.Write(ctx, c.Transactions...)
+		var all []cutwater.Transaction
+		for _, each := range c.Transactions {
+			all = append(all, each.convert())
+		}
+		position, err := d.producer.Write(ctx, all...)
 		return position.Number, err
 	case "settle":
 		position, err := d.producer.Settle(ctx)
