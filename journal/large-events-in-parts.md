@@ -27,11 +27,27 @@ An event is acknowledged only once it was whole and the next is asked for. The l
 
 ## What each change gained
 
-CPU seconds for three million rows, single runs on a busy machine. [The benchmarks](../docs/benchmarks.md) have the figures for ten million.
+Ten million rows of a symbol and a number, by `bench/large-events`, three runs in turn on a quiet machine. The targets were 10 s and 0.3 GiB.
+
+| | seconds | MiB |
+|---|---|---|
+| Python of 0.7.0, whole | 31.2, 33.2, 27.4 | 3,987 |
+| Python, whole | 20.0, 17.1, 15.9 | 1,951 |
+| Python, in parts | 11.3, 11.7, 7.0 | 31 |
+| TypeScript, in parts | 12.8, 11.7, 13.7 | 214 |
+| Go, in parts | 11.0, 9.1, 10.6 | 15 |
+| Rust, in parts | 4.0, 3.1, 2.8 | 7 |
+
+Python and TypeScript then got the changes below. On a busy machine, and not in turn with those runs, Python took 6.7, 7.2 and 6.4 s, and TypeScript 12.5, 11.0 and 11.6.
+So TypeScript misses the time, and Go is at it. A third of TypeScript's is in Node's streams and their gunzip. Go's is spread over allocation and two scans by `encoding/json`.
+
+The rest are CPU seconds for three million rows, on a busy machine.
 
 | | before | after |
 |---|---|---|
 | Python, whole, against 0.7.0 | 10.9 s, 1,351 MiB | 6.0 s, 681 MiB |
+| Python: fragments of 8 KiB in place of 64 (parsing alone, with 4 and 16 KiB) | 2.2 s | 1.5 and 1.6 s |
+| TypeScript: the search for long integers spelt out, in place of `\d{16}` (that search alone) | 0.69 s | 0.13 s |
 | Go: a row scanned by hand, and not by `encoding/json` into `[]any` | 6.6 s, scaled from ten million | 4.4 s |
 
 **A wrong turn.** The first version gathered a whole event's rows in one list, and took 57 s for ten million. Tuples of plain values do not count as long-lived, so Python's collector kept making full rounds, and each scanned that list.

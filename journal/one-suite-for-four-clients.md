@@ -9,12 +9,12 @@ So a fourth client would have begun with none of them, and nobody knew which of 
 |---|---|
 | Scenarios as data, and an interpreter in each language | Faults, kills and waits would be written four times, or need a language of their own |
 | Drivers with the command line of `cutwater subscription`, as there were for two clients | They print all events as they come. A test cannot say "you have had this event, and have not asked for the next", which is what acknowledgements and leases are about. Rust's was the command, and not the library |
-| **A driver that takes one command at a time, and scenarios in Python** | Chosen. A driver has 75 to 185 lines, and no logic of its own |
+| **A driver that takes one command at a time, and scenarios in Python** | Chosen. A driver has 75 to 205 lines, and no logic of its own |
 
 The proxy works on requests, and not on bytes, so a fault is one function. It speaks HTTP/1.0, in which a body that is cut off looks whole, and hides the cluster's own `503`, so that a scenario counts only its own faults.
 
 It replaced six files of tests, two drivers, and 16 tests of single clients. What only one client has stays where it was: forks, browsers, pipelines, the memory of histories, and the commands.
-Its first run found [bug 930](bugs/bug-930-a-refusal-that-was-cut-off.md) in the Rust client.
+Its first run found [bug 930](bugs/bug-930-a-refusal-that-was-cut-off.md) in the Rust client. Nine faults that were put into the Go and Python clients, one at a time, each failed the scenario that was meant for it.
 
 **A mistake.** The first helper that waited for a `waiting` notice cleared the earlier ones first. The reader was already asking, so the notice could come before that. It failed once in four.
 
