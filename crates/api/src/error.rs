@@ -80,6 +80,8 @@ pub enum ErrorCode {
     MixesTenants,
     /// The query has parameters, so it can only be read.
     HasParameters,
+    /// A row matches the one whose absence was to be explained.
+    RowExists,
     /// The query was deleted while it was watched.
     QueryDeleted,
     /// The queries do not all have the same acknowledged cursor.

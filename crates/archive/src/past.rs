@@ -107,6 +107,8 @@ fn explain(failure: Failure, logs: &Replayer) -> anyhow::Error {
         | Failure::UnknownRelation(why)
         | Failure::BadRow(why)
         | Failure::UnknownRow(why)
+        | Failure::RowExists(why)
+        | Failure::Forbidden(why)
         | Failure::TooLarge(why)
         | Failure::Unavailable(why) => why,
         Failure::OverQuota(exceeded) => exceeded.to_string(),

@@ -1,7 +1,7 @@
 //! A query or a program, evaluated from scratch at the cut as far as some of its relations need.
 //!
-//! A tenant's query is given that tenant's rows of the views that it may read, and no others. So nothing that is said of
-//! the query can depend on another tenant's rows.
+//! A tenant's query is given that tenant's rows of the views that it may read, and no others. So is a program that is explained
+//! to a tenant. Nothing that is said of either can depend on another tenant's rows.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,7 +30,7 @@ pub(crate) struct Scope<'n> {
     /// The most that its inputs may take beyond that.
     input_bytes: u64,
     /// Whether the budget is a tenant's quotas.
-    is_query: bool,
+    is_of_quotas: bool,
     /// How much work the search for derivations may take.
     pub search_work: u64,
 }
@@ -61,28 +61,34 @@ impl<'n> Scope<'n> {
         };
         let inputs = rules.relations().iter().filter(|relation| relation.input).map(input).collect();
         let budget = budget(network, tenant);
-        Ok(Scope { rules, inputs, budget, input_bytes: VIEW_BYTES, is_query: true, search_work: budget.work })
+        Ok(Scope { rules, inputs, budget, input_bytes: VIEW_BYTES, is_of_quotas: true, search_work: budget.work })
     }
 
-    pub fn of_program(network: &'n Network, id: ProgramId) -> Result<Self, Failure> {
+    /// As a tenant or the operator sees it.
+    pub fn of_program(network: &'n Network, id: ProgramId, asker: &'n str) -> Result<Self, Failure> {
         let program = &network.programs[&id];
         // Stored rules that are no longer accepted have failed at every cut.
         let rules = Rules::of_program(network.definition.rules_of(&program.name)).map_err(|_| Failure::InGap)?;
         let input = |(input, from): &(RelationId, Vec<Output>)| {
-            let wanted = from.iter().map(|&output| Wanted { output, having: None });
+            let having = program.tenant_column(input.0).filter(|_| asker != Shard::OPERATOR).map(|at| (at, asker));
+            let wanted = from.iter().map(|&output| Wanted { output, having });
             (program.plan.relations[input.0].name.clone(), wanted.collect())
         };
+        let (inputs, quotas) = (program.inputs.iter().map(input).collect(), budget(network, asker));
+        let search_work = quotas.work;
+        if asker != Shard::OPERATOR {
+            return Ok(Scope {
+                rules,
+                inputs,
+                budget: quotas,
+                input_bytes: VIEW_BYTES,
+                is_of_quotas: true,
+                search_work,
+            });
+        }
         // An examiner is one process, so it has the memory of one worker: that of all may be more than its host has.
         let budget = Budget { rows: u64::MAX, bytes: program.memory, work: u64::MAX };
-        let search_work = network.quotas.of(Shard::OPERATOR).work;
-        Ok(Scope {
-            rules,
-            inputs: program.inputs.iter().map(input).collect(),
-            budget,
-            input_bytes: u64::MAX,
-            is_query: false,
-            search_work,
-        })
+        Ok(Scope { rules, inputs, budget, input_bytes: u64::MAX, is_of_quotas: false, search_work })
     }
 
     /// The same, for the operator, who may ask about views of any size.
@@ -99,6 +105,11 @@ impl<'n> Scope<'n> {
     pub fn sources(&self, network: &Network) -> BTreeSet<SourceId> {
         let views = self.inputs.keys().filter_map(|name| network.view_named(name));
         views.flat_map(|view| network.views[&view].sources.clone()).collect()
+    }
+
+    /// The relations of which an input is the union.
+    pub fn origins(&self, input: &str) -> &[Wanted<'n>] {
+        &self.inputs[input]
     }
 
     pub fn memory(&self) -> u64 {
@@ -148,8 +159,8 @@ impl<'n> Scope<'n> {
 
     pub fn failure(&self, exceeded: OverBudget) -> Failure {
         let (quota, limit) = match exceeded {
-            OverBudget::Rows(limit) if self.is_query => (Quota::Rows, limit),
-            OverBudget::Bytes(_) if self.is_query => (Quota::Memory, self.budget.bytes),
+            OverBudget::Rows(limit) if self.is_of_quotas => (Quota::Rows, limit),
+            OverBudget::Bytes(_) if self.is_of_quotas => (Quota::Memory, self.budget.bytes),
             OverBudget::Work(limit) => (Quota::Work, limit),
             OverBudget::Bytes(_) => {
                 let limit = self.budget.bytes;
@@ -226,8 +237,8 @@ pub(crate) fn find_relation<'r>(
 }
 
 /// Refuses a row that does not fit a relation's columns.
-pub(crate) fn check_row(Relation { name, columns, .. }: &Relation, row: &[Constant]) -> Result<(), Failure> {
-    let fits = |(column, value): (&Column, &Constant)| column.kind == value.kind();
+pub(crate) fn check_row(Relation { name, columns, .. }: &Relation, row: &[Option<Constant>]) -> Result<(), Failure> {
+    let fits = |(column, value): (&Column, &Option<Constant>)| value.as_ref().is_none_or(|it| it.kind() == column.kind);
     if row.len() == columns.len() && columns.iter().zip(row).all(fits) {
         return Ok(());
     }

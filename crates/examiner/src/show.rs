@@ -4,7 +4,7 @@
 
 use cutwater_protocol::examine::Failure;
 use cutwater_rows::Changes;
-use cutwater_topology::{Output, Publisher};
+use cutwater_topology::{Output, Publisher, Shard};
 
 use crate::{
     document::Document,
@@ -23,7 +23,7 @@ pub(crate) async fn show(cluster: &Cluster, node: &str, name: &str) -> Result<Do
     }
     let unknown = || Failure::UnknownRelation(format!("no source or program is called `{node}`"));
     let id = program.ok_or_else(unknown)?;
-    let (program, scope) = (&network.programs[&id], Scope::of_program(network, id)?);
+    let (program, scope) = (&network.programs[&id], Scope::of_program(network, id, Shard::OPERATOR)?);
     let declared = scope.relation(name, node)?;
     let output = program.plan.outputs().find(|(_, output)| output.name == name).map(|(relation, _)| relation.0);
     let rows = match output {

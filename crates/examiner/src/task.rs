@@ -39,6 +39,8 @@ pub(crate) enum Need {
     Rows(Vec<(Publisher, Selection)>, u64),
     /// These rows at some cut, once their programs have finished that or failed.
     RowsAt(Vec<(Publisher, Selection)>, Cut),
+    /// The changes of these rows within the retention and up to its cut, or the latest of those that fit in so many bytes.
+    History(Vec<(Publisher, Selection)>, u64),
     /// The replies of the logs to these requests.
     Replies(Vec<log::Request>),
 }
@@ -48,6 +50,8 @@ pub(crate) enum Supply {
     /// Under their selections' labels.
     Rows(Vec<(usize, Changes)>),
     TooManyRows,
+    /// In the order of their cuts, and under their selections' labels.
+    History(Vec<(Cut, usize, Changes)>),
     /// For [`Need::RowsAt`]: the cut is within a gap, or gone.
     NoRows(Failure),
     /// In the order of the requests.
@@ -83,7 +87,7 @@ impl Task {
         let cluster = Cluster { network, at, patience, exchange: exchange.clone() };
         let future = async move {
             match question {
-                Question::Why(question) => why(&cluster, question, asker == Shard::OPERATOR).await.map(Document::from),
+                Question::Why(question) => why(&cluster, question, &asker).await.map(Document::from),
                 Question::Show { node, relation } => show(&cluster, &node, &relation).await,
                 Question::Preview(definition, dropped) => {
                     preview(&cluster, &catalog, &definition, dropped).await.map(Document::from)
@@ -162,22 +166,14 @@ impl Cluster {
         // The cut log's stream would be read from the floor.
         let known = loaded.extract_if(.., |wanted, _| wanted.output == Output::CLOCK && cut == self.at.cut);
         let mut known = BTreeMap::from_iter(known.map(|(wanted, _)| (wanted, clock::rows(self.at.seconds))));
-        let selection = |(label, Wanted { output, having }): (usize, &Wanted)| {
-            // A shard so small that it has hardly another symbol.
-            let tenants = having.map(|(column, symbol)| (column, Shard::of(symbol.as_bytes(), u32::MAX)));
-            (
-                output.publisher,
-                Selection { tenants, arity: self.network.arity(*output), ..Selection::all(output.relation, label) },
-            )
-        };
         if loaded.is_empty() {
             return Ok(known);
         }
-        let parts = match self.wait(need(loaded.keys().enumerate().map(selection).collect())).await {
+        let parts = match self.wait(need(self.selections(loaded.keys()))).await {
             Supply::Rows(parts) => parts,
             Supply::TooManyRows => return Err(Failure::TooLarge("there are too many rows".to_owned())),
             Supply::NoRows(reason) => return Err(reason),
-            Supply::Replies(_) => unreachable!("rows were asked for"),
+            Supply::History(_) | Supply::Replies(_) => unreachable!("rows were asked for"),
         };
         let mut lists = vec![ChangesBuilder::default(); loaded.len()];
         parts.into_iter().for_each(|(label, part)| lists[label].append(&part));
@@ -191,6 +187,30 @@ impl Cluster {
         }
         loaded.append(&mut known);
         Ok(loaded)
+    }
+
+    /// As [`Need::History`], with the place of each among those that are wanted. A few rows may lack the symbol.
+    pub async fn history(&self, wanted: &[Wanted<'_>], bytes: u64) -> Vec<(Cut, usize, Changes)> {
+        if wanted.is_empty() {
+            return Vec::new();
+        }
+        let Supply::History(changes) = self.wait(Need::History(self.selections(wanted.iter()), bytes)).await else {
+            unreachable!("a history was asked for")
+        };
+        changes
+    }
+
+    /// Each is labelled with its place.
+    fn selections<'w>(&self, wanted: impl Iterator<Item = &'w Wanted<'w>>) -> Vec<(Publisher, Selection)> {
+        let selection = |(label, Wanted { output, having }): (usize, &Wanted)| {
+            // A shard so small that it has hardly another symbol.
+            let tenants = having.map(|(column, symbol)| (column, Shard::of(symbol.as_bytes(), u32::MAX)));
+            (
+                output.publisher,
+                Selection { tenants, arity: self.network.arity(*output), ..Selection::all(output.relation, label) },
+            )
+        };
+        wanted.enumerate().map(selection).collect()
     }
 
     /// The logs' replies, none of which is `Unknown` or `Overloaded`.

@@ -3,7 +3,7 @@
 //! Rows are loaded as a program that restarts loads its inputs: each stream's snapshot, and its deltas up to the cut. What
 //! would stop a program only ends the examination.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use cutwater_log_client::Client;
 use cutwater_protocol::{
@@ -11,6 +11,7 @@ use cutwater_protocol::{
     examine::{ExaminedCut, Failure},
     log,
 };
+use cutwater_rows::Changes;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
 use cutwater_stream::{Inlet, Input, Scopes};
 use cutwater_topology::{Catalog, Publisher, Shard};
@@ -37,8 +38,38 @@ pub(crate) enum Wait {
         max_bytes: u64,
         deadline: Instant,
         stopped: Option<Fatal>,
+        /// If the changes up to the cut are wanted, and not the rows at it.
+        history: Option<History>,
     },
     Replies(Vec<Option<log::Reply>>),
+}
+
+/// The latest changes that have come.
+#[derive(Default)]
+pub(crate) struct History {
+    changes: VecDeque<(Cut, usize, Changes)>,
+    bytes: usize,
+}
+
+impl History {
+    /// Takes what an inlet has after its snapshot. Returns whether that has reached the cut.
+    fn extend(&mut self, inlet: &mut Inlet, cut: Cut, max_bytes: u64) -> bool {
+        let weight = |changes: &Changes| size_of::<(Cut, usize, Changes)>() + changes.size();
+        loop {
+            let has_begun = inlet.released().is_some();
+            let Some(delta) = inlet.release_through(cut) else { return false };
+            for (label, changes) in delta.changes.into_iter().filter(|_| has_begun) {
+                self.bytes += weight(&changes);
+                self.changes.push_back((delta.cut, label, changes));
+            }
+            while self.bytes as u64 > max_bytes {
+                self.bytes -= self.changes.pop_front().map_or(0, |(_, _, changes)| weight(&changes));
+            }
+            if delta.cut >= cut {
+                return true;
+            }
+        }
+    }
 }
 
 impl Wait {
@@ -49,20 +80,25 @@ impl Wait {
         at: &ExaminedCut,
         need: Need,
     ) -> Wait {
-        let rows = |wanted, cut, may_lack, max_bytes| {
+        let rows = |wanted, cut, may_lack, max_bytes, history: Option<History>| {
             let mut inputs = Input::gather(&catalog.layout, me, wanted);
             // An examiner has no use for batches: it wants one cut, and soon.
             inputs.iter_mut().for_each(|input| input.standby = false);
             let scopes = Scopes::of_shards(catalog, &inputs);
             let of_programs = inputs.iter().filter(|input| matches!(input.publisher, Publisher::Program(_)));
             let shards = of_programs.flat_map(|input| &input.selections).filter_map(|it| Some(it.tenants?.1)).collect();
-            let inlet = Box::new(Inlet::resuming(inputs, Some((at.epoch, cut))).scoped(&scopes));
+            let inlet = match history {
+                None => Inlet::resuming(inputs, Some((at.epoch, cut))),
+                Some(_) => Inlet::new(inputs).summed(),
+            };
+            let inlet = Box::new(inlet.scoped(&scopes));
             let deadline = io.now() + if may_lack { FAILURE_TIMEOUT } else { LOAD_TIMEOUT };
-            Wait::Rows { inlet, shards, cut, may_lack, max_bytes, deadline, stopped: None }
+            Wait::Rows { inlet, shards, cut, may_lack, max_bytes, deadline, stopped: None, history }
         };
         match need {
-            Need::Rows(wanted, max_bytes) => rows(wanted, at.cut, false, max_bytes),
-            Need::RowsAt(wanted, cut) => rows(wanted, cut, true, u64::MAX),
+            Need::Rows(wanted, max_bytes) => rows(wanted, at.cut, false, max_bytes, None),
+            Need::History(wanted, max_bytes) => rows(wanted, at.cut, false, max_bytes, Some(History::default())),
+            Need::RowsAt(wanted, cut) => rows(wanted, cut, true, u64::MAX, None),
             Need::Replies(requests) => {
                 let replies = vec![None; requests.len()];
                 for (place, request) in requests.into_iter().enumerate() {
@@ -96,15 +132,21 @@ impl Wait {
                 unavailable("a stream was compacted while it was being read")
             }
             Wait::Rows { stopped: Some(_), .. } => unavailable("the logs were restored"),
+            Wait::Rows { inlet, history: Some(history), cut, max_bytes, deadline, .. } => {
+                match history.extend(inlet, *cut, *max_bytes) {
+                    true if is_of_another_history(inlet, at, *cut) => unavailable("the logs were restored"),
+                    true => Ok(Ok(Supply::History(std::mem::take(&mut history.changes).into()))),
+                    // The snapshot is too large to get past.
+                    false if inlet.held_bytes() as u64 > *max_bytes => Ok(Ok(Supply::History(Vec::new()))),
+                    false if io.now() >= *deadline => unavailable("the changes up to this cut did not come in time"),
+                    false => Err(inlet.poll(io).min(*deadline)),
+                }
+            }
             Wait::Rows { inlet, max_bytes, .. } if inlet.held_bytes() as u64 > *max_bytes => {
                 Ok(Ok(Supply::TooManyRows))
             }
             Wait::Rows { inlet, shards, cut, may_lack, deadline, .. } => match inlet.release() {
-                Some(_)
-                    if inlet.epoch() != Some(at.epoch) || inlet.lineage().conflicts_with(Some(*cut), &at.lineage) =>
-                {
-                    unavailable("the logs were restored")
-                }
+                Some(_) if is_of_another_history(inlet, at, *cut) => unavailable("the logs were restored"),
                 Some(snapshot) if snapshot.cut == *cut && lacks_rows(inlet, shards) => lack(*may_lack, Failure::InGap),
                 Some(snapshot) if snapshot.cut == *cut => Ok(Ok(Supply::Rows(snapshot.changes))),
                 Some(_) => lack(*may_lack, Failure::Gone),
@@ -127,6 +169,10 @@ impl Wait {
             inlet.close(io);
         }
     }
+}
+
+fn is_of_another_history(inlet: &Inlet, at: &ExaminedCut, cut: Cut) -> bool {
+    inlet.epoch() != Some(at.epoch) || inlet.lineage().conflicts_with(Some(cut), &at.lineage)
 }
 
 fn lacks_rows(inlet: &Inlet, shards: &[Shard]) -> bool {

@@ -71,8 +71,12 @@ pub fn tenant_columns(
     Err(dropped.map_or(Mixing::Invents(rule), Mixing::Drops))
 }
 
-/// The first rule that may make many rows of no tenant: one that joins, enumerates or recurses over what follows from the inputs.
-pub fn first_without_tenant<'a>(plan: &'a Plan, columns: &Preserved) -> Option<Mixing<'a>> {
+/// Of the rules that count, the first that may make many rows of no tenant: one that joins, enumerates or recurses over what follows from the inputs.
+pub fn first_without_tenant<'a>(
+    plan: &'a Plan,
+    columns: &Preserved,
+    counts: impl Fn(&Rule) -> bool,
+) -> Option<Mixing<'a>> {
     let mut varies =
         Vec::from_iter(plan.relations.iter().map(|relation| relation.input && relation.name != clock::NAME));
     plan.strata.iter().find_map(|stratum| {
@@ -85,6 +89,7 @@ pub fn first_without_tenant<'a>(plan: &'a Plan, columns: &Preserved) -> Option<M
                 rule.body.iter().filter_map(Literal::atom).any(|it| stratum.relations.contains(&it.relation));
             let head = rule.head.relation;
             (factors > 1 || recurses)
+                && counts(rule)
                 && varies[head.0]
                 && !columns.contains_key(&head)
                 && !plan.only_signals_errors(head)

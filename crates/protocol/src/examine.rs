@@ -71,7 +71,7 @@ pub struct ExaminedCut {
 /// What can be asked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Question {
-    /// Why a row holds. Only for the operator does the answer go on beyond the views.
+    /// Why a row holds, or none matches. For a tenant, the answer goes on only beyond views with `explain`.
     Why(Why),
     /// The rows of a relation.
     Show {
@@ -89,7 +89,7 @@ pub enum Question {
 }
 
 /// A row to explain.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Why {
     /// Whose query it is.
     pub tenant: String,
@@ -99,10 +99,25 @@ pub struct Why {
     pub program: Option<String>,
     /// The relation that has it, if that is not the query's answer.
     pub relation: Option<String>,
-    /// The row, which need not fit.
-    pub row: Vec<Constant>,
+    /// The row, which need not fit. Where it has no value, any matches.
+    pub row: Vec<Option<Constant>>,
+    /// Whether the question is why no row matches.
+    pub is_absent: bool,
+    /// The views that have `explain` in the latest revision, which the gateway knows.
+    pub explained: Vec<String>,
     /// No further row is explained once there are this many nodes.
     pub limit: usize,
+}
+
+/// A row of a request, as that of a [`Why`].
+pub fn pattern(row: &[serde_json::Value], is_absent: bool) -> Result<Vec<Option<Constant>>, &'static str> {
+    let constant = |value: &serde_json::Value| match value {
+        serde_json::Value::Null if is_absent => Ok(None),
+        serde_json::Value::String(text) => Ok(Some(Constant::Symbol(text.as_str().into()))),
+        other => (other.as_i64().map(|number| Some(Constant::Number(number))))
+            .ok_or("a row has only strings and integers of 64 bits, and one that is absent also `null`"),
+    };
+    row.iter().map(constant).collect()
 }
 
 /// From an examiner.
@@ -136,6 +151,10 @@ pub enum Failure {
     BadRow(String),
     /// The row is not in its relation at the cut.
     UnknownRow(String),
+    /// A row does match.
+    RowExists(String),
+    /// That is not for the asker to see.
+    Forbidden(String),
     /// The cut is no longer kept, or is older than the query.
     Gone,
     /// The evaluation has outgrown one of the tenant's quotas.

@@ -16,6 +16,7 @@ use crate::{
     Audience, Definition, Network, Output, Program, ProgramId, Publisher, Source, SourceId, View, ViewId, Views,
     defaults,
     errors::{Errors, suggest},
+    explained::Leak,
     manifest::{Manifest, ProgramEntry, SourceEntry, Text, ViewEntry},
     order::order,
     wiring::{Match, Offers, union},
@@ -26,7 +27,7 @@ impl Network {
     pub fn check(definition: &Definition) -> Result<Network, Diagnostics> {
         let file = definition.network_file();
         let mut report = Errors::new(&file);
-        let Manifest { sources, programs, views, quotas } = Manifest::parse(&file.text, &mut report);
+        let Manifest { sources, programs, views: view_entries, quotas } = Manifest::parse(&file.text, &mut report);
 
         let schema = |files: &[File]| cutwater_datalog::schema(files).map(Arc::<[_]>::from);
         let schemas = compile(definition, sources.iter().map(|source| &source.schema), schema, &mut report);
@@ -46,7 +47,7 @@ impl Network {
         let wired: Vec<Wired> = (programs.iter().zip(&plans).enumerate())
             .map(|(id, (program, plan))| wire(ProgramId(id), program, plan.as_deref(), &offers, &mut report))
             .collect();
-        let views: Vec<View> = views.iter().filter_map(|view| publish(view, &offers, &mut report)).collect();
+        let views: Vec<View> = view_entries.iter().filter_map(|view| publish(view, &offers, &mut report)).collect();
         let order = order_programs(&programs, &wired, &mut report);
         report.finish()?;
 
@@ -67,8 +68,15 @@ impl Network {
                 }
             });
         let definition = Arc::new(definition.clone());
-        Ok(Network { quotas, definition, ..assemble(sources.collect(), programs.collect(), views, &order) }
-            .with_tenant_columns())
+        let network = Network { quotas, definition, ..assemble(sources.collect(), programs.collect(), views, &order) }
+            .with_tenant_columns();
+        let mut report = Errors::new(&file);
+        for name in view_entries.iter().filter(|entry| entry.explain).map(|entry| &entry.name) {
+            if let Err(Leak { reason, help }) = network.check_explained(name.get_ref()) {
+                report.error(name.span(), format!("`{name}` cannot have `explain = true`: {reason}"), help);
+            }
+        }
+        report.finish().map(|()| network)
     }
 }
 
@@ -217,7 +225,8 @@ fn publish<'a>(view: &'a ViewEntry, offers: &Offers<'a>, report: &mut Errors) ->
         found.iter().map(|it| it.columns.len()).min().map(|width| &found[0].columns[..width.max(found[0].required)])?;
     let from = union(&found, view.name.get_ref(), columns, report);
     let audience = audience(view, columns, report)?;
-    Some(View { name: view.name.to_string(), columns: columns.to_vec(), from, audience, sources: Vec::new() })
+    let (name, is_explained) = (view.name.to_string(), view.explain);
+    Some(View { name, columns: columns.to_vec(), from, audience, is_explained, sources: Vec::new() })
 }
 
 fn audience(view: &ViewEntry, columns: &[Column], report: &mut Errors) -> Option<Audience> {

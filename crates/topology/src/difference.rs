@@ -85,6 +85,14 @@ impl Network {
                 changes.push(format!("source `{name}` has `alone` at {is_alone}, and not {}", !is_alone));
             }
         }
+        for view in self.views.values() {
+            if earlier.view_named(&view.name).is_some_and(|id| earlier.views[&id].is_explained != view.is_explained) {
+                changes.push(format!(
+                    "view `{}` has `explain` at {}, and not {}",
+                    view.name, view.is_explained, !view.is_explained
+                ));
+            }
+        }
         let turns = BTreeMap::from_iter(earlier.programs.values().map(|program| (&program.name, program.tenant_turn)));
         let changed = self.programs.values().filter(|it| turns.get(&it.name).is_some_and(|&old| old != it.tenant_turn));
         changes.extend(changed.map(|it| format!("program `{}` has another `tenant_turn`", it.name)));

@@ -13,6 +13,7 @@ mod defaults;
 mod definition;
 mod difference;
 mod errors;
+mod explained;
 mod failures;
 mod layout;
 mod limits;
@@ -41,6 +42,7 @@ pub use catalog::{
 pub use cut::{Cut, Epoch, Position};
 pub use definition::{Definition, LoadError};
 pub use errors::suggest;
+pub use explained::Upstream;
 pub use failures::{Outage, Untried};
 pub use layout::{Family, Layout, Member, Node, NodeKind, Shard};
 pub use limits::Limits;

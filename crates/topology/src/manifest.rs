@@ -78,6 +78,7 @@ pub struct ViewEntry {
     // Shows all rows to every tenant, from one shared copy; the gain was not measured for this switch alone. Off, so
     // that no row is shown unasked. Set it for views that hold no secret. See journal/public-views.md.
     pub public: bool,
+    pub explain: bool,
 }
 
 impl Manifest {
@@ -174,11 +175,13 @@ impl ProgramEntry {
 
 impl ViewEntry {
     fn parse(name: Text, fields: DeTable, report: &mut Errors) -> ViewEntry {
-        let [from, tenant_column, public] = keys(fields, ["from", "tenant_column", "public"], report);
+        let [from, tenant_column, public, explain] =
+            keys(fields, ["from", "tenant_column", "public", "explain"], report);
         ViewEntry {
             from: required(from, &name, "from", "[\"PROGRAM.RELATION\"]", report),
             tenant_column: tenant_column.and_then(|column| string(column, report)),
             public: public.and_then(|public| boolean(public, report)).unwrap_or(false),
+            explain: explain.and_then(|explain| boolean(explain, report)).unwrap_or(false),
             name,
         }
     }

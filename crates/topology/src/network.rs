@@ -222,6 +222,8 @@ pub struct View {
     pub from: Vec<Output>,
     /// Who sees which rows.
     pub audience: Audience,
+    /// Whether a tenant's explanations go on behind it.
+    pub is_explained: bool,
     /// The sources that it depends on, through any path, in order.
     pub sources: Vec<SourceId>,
 }

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_datalog::origin::places;
+use cutwater_datalog::origin::{Place, places};
 use cutwater_plan::{
     RelationId,
     preserved::{Prefilters, Preserved},
@@ -45,7 +45,7 @@ impl Program {
     }
 
     /// Each relation that it reads, with the column in which it finds the tenant.
-    fn reads(&self) -> impl Iterator<Item = (Output, Option<usize>)> {
+    pub(crate) fn reads(&self) -> impl Iterator<Item = (Output, Option<usize>)> {
         self.inputs.iter().flat_map(|(input, from)| from.iter().map(|&output| (output, self.tenant_column(input.0))))
     }
 }
@@ -56,7 +56,7 @@ impl View {
         self.audience.tenant_column()
     }
 
-    fn reads(&self) -> impl Iterator<Item = (Output, Option<usize>)> {
+    pub(crate) fn reads(&self) -> impl Iterator<Item = (Output, Option<usize>)> {
         let column = self.tenant_column();
         self.from.iter().map(move |&output| (output, column))
     }
@@ -119,7 +119,7 @@ impl Network {
         inputs.filter_map(|(input, output)| Some((input, self.tenant_column(*output)?)))
     }
 
-    fn tenant_column(&self, Output { publisher, relation }: Output) -> Option<usize> {
+    pub(crate) fn tenant_column(&self, Output { publisher, relation }: Output) -> Option<usize> {
         if let Publisher::Program(id) = publisher { self.programs[&id].tenant_column(relation) } else { None }
     }
 
@@ -167,6 +167,21 @@ impl Network {
 
     /// A note for each program in which one tenant's facts can stop other tenants, with the rule to change. Programs that share the rule share the note.
     pub fn notes_on_tenants(&self) -> Vec<String> {
+        let (mut notes, mut described) = (BTreeMap::<String, Vec<&str>>::new(), BTreeMap::new());
+        for (id, mixing) in self.mixing_programs() {
+            let (program, rule) = (&self.programs[&id], std::ptr::from_ref(mixing.rule()));
+            let note = described.entry(rule).or_insert_with(|| self.describe(program, mixing));
+            notes.entry(note.clone()).or_default().push(&program.name);
+        }
+        let note = |(why, names): (String, Vec<&str>)| {
+            let (noun, verb) = if names.len() == 1 { ("program", "does") } else { ("programs", "do") };
+            format!("note: the {noun} `{}` {verb} not keep tenants apart{why}", names.join("`, `"))
+        };
+        notes.into_iter().map(note).chain(self.note_on_shared_relations()).collect()
+    }
+
+    /// The programs behind tenants' views that do not keep them apart, or do so only in part.
+    pub(crate) fn mixing_programs(&self) -> BTreeMap<ProgramId, Mixing<'_>> {
         let (mut wanted, mut read) = (Wanted::default(), BTreeSet::new());
         let views = || self.views.values().filter(|view| matches!(view.audience, Audience::Tenant { .. }));
         wanted.add(views().flat_map(View::reads));
@@ -177,7 +192,7 @@ impl Network {
                 .flat_map(|view| &view.from)
                 .map(|output| output.publisher),
         );
-        let (mut notes, mut described) = (BTreeMap::<String, Vec<&str>>::new(), BTreeMap::new());
+        let mut mixing_programs = BTreeMap::new();
         for (&id, program) in self.programs.iter().rev().filter(|_| views().next().is_some()) {
             wanted.add(program.reads());
             if !read.contains(&Publisher::Program(id)) {
@@ -193,26 +208,21 @@ impl Network {
             let mixing = found.map_or_else(Some, |columns| {
                 let any_rule =
                     plan.strata.iter().flat_map(|it| &it.rules).find(|it| it.origin.is_some() && columns.is_empty());
-                first_without_tenant(plan, &program.tenant_columns).or(any_rule.map(Mixing::Lacks))
+                first_without_tenant(plan, &program.tenant_columns, |_| true).or(any_rule.map(Mixing::Lacks))
             });
-            if let Some(mixing) = mixing {
-                let note = described
-                    .entry(std::ptr::from_ref(mixing.rule()))
-                    .or_insert_with(|| self.describe(program, mixing));
-                notes.entry(note.clone()).or_default().insert(0, &program.name);
-            }
+            mixing_programs.extend(mixing.map(|mixing| (id, mixing)));
         }
-        let note = |(why, names): (String, Vec<&str>)| {
-            let (noun, verb) = if names.len() == 1 { ("program", "does") } else { ("programs", "do") };
-            format!("note: the {noun} `{}` {verb} not keep tenants apart{why}", names.join("`, `"))
-        };
-        notes.into_iter().map(note).collect()
+        mixing_programs
+    }
+
+    /// Where the rule to change is written.
+    pub(crate) fn place_of(&self, program: &Program, mixing: Mixing) -> Option<Place> {
+        places(&self.definition.rules_of(&program.name)).ok()?.remove(mixing.rule().origin.as_ref()?)
     }
 
     fn describe(&self, program: &Program, mixing: Mixing) -> String {
         let help = mixing.help(&program.plan);
-        let places = places(&self.definition.rules_of(&program.name)).unwrap_or_default();
-        let place = mixing.rule().origin.as_ref().and_then(|origin| places.get(origin));
+        let place = self.place_of(program, mixing);
         let place = place.map(|it| format!("\n --> {}:{}\n  | {}", it.file, it.line, it.text)).unwrap_or_default();
         format!("{place}\n  = help: {help}")
     }

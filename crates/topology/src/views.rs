@@ -20,6 +20,7 @@ static CLOCK: LazyLock<View> = LazyLock::new(|| View {
     columns: clock::COLUMNS.to_vec(),
     from: vec![Output::CLOCK],
     audience: Audience::Public,
+    is_explained: false,
     sources: Vec::new(),
 });
 

@@ -2,7 +2,7 @@
 //!
 //! A bare integer is a number, and any other bare word a symbol. A symbol that would be mistaken is quoted as in JSON.
 //! A bare JSON array or object is one symbol, whatever commas it has.
-//! A bare `_` is refused, since it reads as a wildcard and a row has none.
+//! A bare `_` is refused, since it reads as a wildcard and a row has none. Only a pattern takes it as one.
 //! Whatever is shown can be read back.
 
 use cutwater_api::notation::escape_control;
@@ -12,10 +12,16 @@ use serde::de::IgnoredAny;
 use serde_json::Value;
 
 const ROW_FORM: &str = "write a row as in `placed(vm-1, \"subnet 4\", 22)`";
-const NO_WILDCARD: &str = "`_` is no wildcard here: give the row's value, or write \"_\" for that symbol";
+pub const NO_WILDCARD: &str = "`_` is no wildcard here: give the row's value, or write \"_\" for that symbol";
 
 /// The relation and the values of a row.
 pub fn parse_row(text: &str) -> Result<(String, Row), &'static str> {
+    let (relation, row) = parse_pattern(text)?;
+    if row.contains(&Value::Null) { Err(NO_WILDCARD) } else { Ok((relation, row)) }
+}
+
+/// The same, with `null` for each `_`.
+pub fn parse_pattern(text: &str) -> Result<(String, Row), &'static str> {
     let (relation, rest) = text.split_once('(').ok_or(ROW_FORM)?;
     let mut rest = rest.trim_end().strip_suffix(')').ok_or(ROW_FORM)?.trim();
     let mut row = Row::new();
@@ -24,10 +30,7 @@ pub fn parse_row(text: &str) -> Result<(String, Row), &'static str> {
             rest = rest.strip_prefix(',').ok_or(ROW_FORM)?.trim_start();
         }
         let (value, length) = parse_value(rest).ok_or(ROW_FORM)?;
-        if &rest[..length] == "_" {
-            return Err(NO_WILDCARD);
-        }
-        row.push(value);
+        row.push(if &rest[..length] == "_" { Value::Null } else { value });
         rest = rest[length..].trim_start();
     }
     Ok((relation.trim().to_owned(), row))

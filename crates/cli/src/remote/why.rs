@@ -1,4 +1,4 @@
-//! `cutwater why`: the derivation of a row, as a tree with the rules' text.
+//! `cutwater why`: the derivation of a row, or what keeps it from being derived, as a tree with the rules' text.
 //!
 //! A row that several steps use is drawn once. A branch that gets too deep for a terminal goes on as a tree of its own.
 
@@ -9,37 +9,44 @@ use std::{
 };
 
 use anstyle::{AnsiColor, Style};
-use anyhow::{Context, Result};
+use anyhow::{Result, anyhow, ensure};
 use cutwater_api::Subject;
 use cutwater_client::{Explanation, Row, Step, StepKind};
-use cutwater_plan::Constant;
 use cutwater_protocol::examine::{self, Question};
 
 use super::{
     access::Access,
-    notation::{parse_row, show_meta, show_stamp, show_text, show_value},
+    notation::{NO_WILDCARD, parse_pattern, show_meta, show_stamp, show_text, show_value},
     print_json,
 };
 use crate::archive;
 
 const NOTE: Style = Style::new().dimmed();
 const FACT: Style = AnsiColor::Green.on_default();
+const CAUSE: Style = AnsiColor::Red.on_default();
 const MARK: Style = AnsiColor::Yellow.on_default();
 /// How deep one tree gets.
 const MAX_DEPTH: usize = 24;
 /// How many of the rows that an aggregate is over are shown.
 const SHOWN_ROWS: usize = 3;
+/// How many nodes are drawn of why a row is absent, unless the user says, and how many causes are listed after them.
+const NODES_OF_ABSENCE: usize = 60;
+const LISTED_CAUSES: usize = 5;
 
-/// Say why a row is in a query's answer, down to the facts and the transactions that wrote them
+/// Say why a row is in a query's answer, or is not, down to the facts and the transactions that wrote them
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  cutwater why exposed 'vm-1, db-7' --tenant acme\n  \
-    cutwater why exposed '[\"vm-1\", \"db-7\"]' --at CURSOR    # for a row that the next diff deleted")]
+    cutwater why exposed '[\"vm-1\", \"db-7\"]' --at CURSOR    # for a row that the next diff deleted\n  \
+    cutwater why exposed 'vm-1, _' --absent --tenant acme")]
 pub struct Why {
     /// The query
     query: String,
     /// The row, as in `vm-1, 22`, `exposed(vm-1, 22)` or `["vm-1", 22]`
     #[arg(value_parser = parse_answer_row, allow_negative_numbers = true)]
     row: ParsedRow,
+    /// Say why no row matches; `_`, or `null` in JSON, stands for any value
+    #[arg(long)]
+    absent: bool,
     /// Whose query it is [default: the operator's, or the token's tenant's]
     #[arg(long, short, value_name = "NAME", env = "CUTWATER_TENANT")]
     tenant: Option<String>,
@@ -52,7 +59,7 @@ pub struct Why {
     /// Go on where an explanation was cut off: the row is of this relation, of the query or of a program
     #[arg(long, value_name = "[PROGRAM.]RELATION")]
     from: Option<String>,
-    /// Cut the explanation off at about this many nodes [default: 10000]
+    /// Cut the explanation off at about this many nodes [default: 10000, or 60 for a tree with --absent]
     #[arg(long, value_name = "N")]
     limit: Option<usize>,
     /// Print JSON
@@ -69,8 +76,8 @@ fn parse_answer_row(text: &str) -> Result<ParsedRow, &'static str> {
     let is_atom = text.split_once('(').is_some_and(|(name, _)| !name.contains([',', '"']));
     let row = match text.trim_start().starts_with('[') {
         true => serde_json::from_str(text).map_err(|_| "this is no JSON array")?,
-        false if is_atom => parse_row(text)?.1,
-        false => parse_row(&format!("({text})"))?.1,
+        false if is_atom => parse_pattern(text)?.1,
+        false => parse_pattern(&format!("({text})"))?.1,
     };
     Ok(ParsedRow(row))
 }
@@ -82,8 +89,10 @@ impl Why {
             Some(Err(relation)) => (None, Some(relation.to_owned())),
             None => (None, None),
         };
-        let (row, cursor, tenant, limit) = (self.row.0, self.at, self.tenant, self.limit);
-        let why = cutwater_client::Why { row, cursor, tenant, relation, program, limit };
+        let (row, absent, cursor, tenant) = (self.row.0, self.absent, self.at, self.tenant);
+        ensure!(absent || !row.iter().any(|value| value.is_null()), "without --absent, {NO_WILDCARD}");
+        let limit = self.limit.or((absent && !self.json).then_some(NODES_OF_ABSENCE));
+        let why = cutwater_client::Why { row, absent, cursor, tenant, relation, program, limit };
         let explanation = match &self.archive {
             Some(url) => archive::examine(url, why.cursor.as_deref(), None, question(self.query, &why)?)?,
             None => self.access.client(Subject::Operator)?.why(&self.query, &why)?,
@@ -98,24 +107,16 @@ impl Why {
 }
 
 /// What a gateway would ask of an examiner.
-fn question(
-    query: String,
-    cutwater_client::Why { row, tenant, relation, program, limit, .. }: &cutwater_client::Why,
-) -> Result<Question> {
-    let constant = |value: &serde_json::Value| {
-        value.as_str().map(|text| Constant::Symbol(text.into())).or(value.as_i64().map(Constant::Number))
-    };
+fn question(query: String, why: &cutwater_client::Why) -> Result<Question> {
     Ok(Question::Why(examine::Why {
-        tenant: archive::asker(tenant.as_deref())?.to_owned(),
+        tenant: archive::asker(why.tenant.as_deref())?.to_owned(),
         query,
-        program: program.clone(),
-        relation: relation.clone(),
-        row: row
-            .iter()
-            .map(constant)
-            .collect::<Option<_>>()
-            .context("a row has only strings and integers of 64 bits")?,
-        limit: limit.unwrap_or(examine::DEFAULT_NODES).max(1),
+        program: why.program.clone(),
+        relation: why.relation.clone(),
+        row: examine::pattern(&why.row, why.absent).map_err(|error| anyhow!(error))?,
+        is_absent: why.absent,
+        explained: Vec::new(),
+        limit: why.limit.unwrap_or(examine::DEFAULT_NODES).max(1),
     }))
 }
 
@@ -129,9 +130,17 @@ fn draw(out: &mut dyn Write, Explanation { cursor, cut_info, nodes }: &Explanati
             drawing.branch(root, "", "")?;
         }
     }
-    if let Some(first) = nodes.iter().find(|node| node.kind == StepKind::Truncated) {
+    let is_cause = |node: &&Step| {
+        use StepKind::*;
+        matches!(node.kind, Missing { .. } | BlockedBy { .. } | Outranked { .. } | FailedTest { .. })
+    };
+    for (place, cause) in nodes.iter().filter(is_cause).take(LISTED_CAUSES).enumerate() {
+        writeln!(out, "{}  {}", if place == 0 { "\nthe likeliest causes:\n" } else { "" }, claim(cause, horizon))?;
+    }
+    if let Some(first) = nodes.iter().find(|node| matches!(node.kind, StepKind::Truncated { .. })) {
         let row = values(&first.row).replace('\'', r"'\''");
-        let flags = format!("--from {} --at {cursor}", name(first));
+        let absent = if first.kind == (StepKind::Truncated { absent: true }) { "--absent " } else { "" };
+        let flags = format!("{absent}--from {} --at {cursor}", name(first));
         writeln!(out, "{NOTE}# to go on from the first mark, ask for the row '{row}' with {flags}{NOTE:#}")?;
     }
     Ok(())
@@ -152,7 +161,12 @@ impl Drawing<'_> {
     fn branch(&mut self, index: usize, lead: &str, indent: &str) -> io::Result<()> {
         let Drawing { out, nodes, horizon, is_drawn, later } = self;
         let (node, premises) = (&nodes[index], nodes[index].kind.premises());
-        let atom = format!("{}({})", name(node), values(&node.row));
+        let no = match node.kind {
+            StepKind::Absent { .. } => "no ",
+            StepKind::NoOther { .. } => "no other ",
+            _ => "",
+        };
+        let atom = format!("{no}{}({})", name(node), values(&node.row));
         write!(out, "{NOTE}{lead}{NOTE:#}")?;
         if !premises.is_empty() && is_drawn[index] {
             return writeln!(out, "{atom}  {NOTE}as above{NOTE:#}");
@@ -163,30 +177,20 @@ impl Drawing<'_> {
         }
         is_drawn[index] = true;
         let inner = format!("{NOTE}{indent}{}", if premises.is_empty() { "   " } else { "│  " });
+        let remark = match (node.partial, node.circular.is_empty()) {
+            (true, _) => format!("  {MARK}and more{MARK:#}"),
+            (false, false) => format!("  {NOTE}also needs a row above{NOTE:#}"),
+            (false, true) => String::new(),
+        };
+        writeln!(out, "{}{remark}", claim(node, horizon))?;
         match &node.kind {
-            StepKind::Rule { file, line, text, subsumed, .. } => {
-                let remark = if *subsumed { "  since subsumed by a better row" } else { "" };
-                writeln!(out, "{atom}{MARK}{remark}{MARK:#}")?;
-                writeln!(out, "{inner}{}:{line}  {}{NOTE:#}", file.as_deref().unwrap_or("query"), show_text(text))?;
-            }
-            StepKind::Time => writeln!(out, "now() = {}  {NOTE}the time of the cut{NOTE:#}", node.row[0])?,
-            StepKind::View { .. } => writeln!(out, "{atom}  {NOTE}a view{NOTE:#}")?,
-            StepKind::Fact { source, position: Some(position), cut, time } => {
-                let when = cut.zip(time.as_ref()).map(|(cut, time)| format!(", cut {cut}, {time}")).unwrap_or_default();
-                let meta = show_meta(node.meta.as_ref());
-                writeln!(out, "{FACT}{atom}{FACT:#}  {NOTE}written at {source}:{position}{when}{meta}{NOTE:#}")?;
-            }
-            StepKind::Fact { .. } => writeln!(out, "{FACT}{atom}{FACT:#}  {NOTE}written before {horizon}{NOTE:#}")?,
-            StepKind::Absent => writeln!(out, "no {atom}")?,
-            StepKind::Aggregate { text, value, rows, .. } => {
-                writeln!(out, "{} = {}", show_value(value), show_text(text))?;
+            StepKind::Rule { file, line, text, .. } => writeln!(out, "{inner}{}{NOTE:#}", quote(file, *line, text))?,
+            StepKind::Aggregate { rows, .. } if !rows.is_empty() => {
                 let shown = rows.iter().take(SHOWN_ROWS).map(|row| format!("{}({})", name(node), values(row)));
                 let more = (rows.len() > SHOWN_ROWS).then(|| "…".to_owned());
-                if !rows.is_empty() {
-                    writeln!(out, "{inner}over {}{NOTE:#}", Vec::from_iter(shown.chain(more)).join(", "))?;
-                }
+                writeln!(out, "{inner}over {}{NOTE:#}", Vec::from_iter(shown.chain(more)).join(", "))?;
             }
-            StepKind::Truncated => writeln!(out, "{atom}  {MARK}cut off here{MARK:#}")?,
+            _ => {}
         }
         for (place, &premise) in premises.iter().enumerate() {
             let (lead, below) = if place + 1 == premises.len() { ("└─ ", "   ") } else { ("├─ ", "│  ") };
@@ -196,10 +200,55 @@ impl Drawing<'_> {
     }
 }
 
+/// What a node says, in one line.
+fn claim(node: &Step, horizon: &str) -> String {
+    let atom = format!("{}({})", name(node), values(&node.row));
+    let transaction = |source, position, cut: &Option<u64>, time: &Option<String>| {
+        let when = cut.zip(time.as_ref()).map(|(cut, time)| format!(", cut {cut}, {time}")).unwrap_or_default();
+        format!("{source}:{position}{when}{}", show_meta(node.meta.as_ref()))
+    };
+    match &node.kind {
+        StepKind::Rule { subsumed: false, .. } => atom,
+        StepKind::Rule { .. } => format!("{atom}  {MARK}since subsumed by a better row{MARK:#}"),
+        StepKind::Time => format!("now() = {}  {NOTE}the time of the cut{NOTE:#}", node.row[0]),
+        StepKind::View { .. } => format!("{atom}  {NOTE}a view{NOTE:#}"),
+        StepKind::Fact { source, position: Some(position), cut, time } => {
+            format!("{FACT}{atom}{FACT:#}  {NOTE}written at {}{NOTE:#}", transaction(source, position, cut, time))
+        }
+        StepKind::Fact { .. } => format!("{FACT}{atom}{FACT:#}  {NOTE}written before {horizon}{NOTE:#}"),
+        StepKind::Absent { .. } => format!("no {atom}"),
+        StepKind::NoOther { .. } => format!("no other {atom}"),
+        StepKind::Aggregate { text, value, .. } => format!("{} = {}", show_value(value), show_text(text)),
+        StepKind::FailedRule { file, line, text, .. } => format!("{NOTE}{}{NOTE:#}", quote(file, *line, text)),
+        StepKind::Missing { source, position: Some(position), cut, time } => {
+            format!(
+                "{CAUSE}missing {atom}{CAUSE:#}  {NOTE}deleted at {}{NOTE:#}",
+                transaction(source, position, cut, time)
+            )
+        }
+        StepKind::Missing { .. } => format!("{CAUSE}missing {atom}{CAUSE:#}"),
+        StepKind::FailedTest { text, values: sides } => {
+            format!("{CAUSE}failed {}{CAUSE:#}  {NOTE}with {}{NOTE:#}", show_text(text), values(sides))
+        }
+        StepKind::BlockedBy { .. } => format!("{CAUSE}blocked by {atom}{CAUSE:#}"),
+        StepKind::Outranked { text, value, .. } => {
+            let of = text.as_deref().map_or(atom, |text| show_text(text).to_string());
+            format!("{CAUSE}outranked by {}{CAUSE:#}  {NOTE}in {of}{NOTE:#}", show_value(value))
+        }
+        StepKind::Truncated { absent } => {
+            format!("{}{atom}  {MARK}cut off here{MARK:#}", if *absent { "no such " } else { "" })
+        }
+    }
+}
+
+fn quote(file: &Option<String>, line: usize, text: &str) -> String {
+    format!("{}:{line}  {}", file.as_deref().unwrap_or("query"), show_text(text))
+}
+
 /// The relation, after its program or source if it has one.
 fn name(node: &Step) -> String {
-    let source = if let StepKind::Fact { source, .. } = &node.kind { Some(source) } else { None };
-    source.or(node.program.as_ref()).map_or(node.relation.clone(), |owner| format!("{owner}.{}", node.relation))
+    let owner = node.kind.source().or(node.program.as_deref());
+    owner.map_or(node.relation.clone(), |owner| format!("{owner}.{}", node.relation))
 }
 
 fn values(row: &Row) -> String {

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Inserts or deletes edges, and gives the cursor of a cut that has them.
-fn write(cluster: &Cluster, change: Value) -> String {
+pub fn write(cluster: &Cluster, change: Value) -> String {
     let transaction: Transaction = serde_json::from_value(change).unwrap();
     let position = cluster.client("source:cloud", &GATEWAYS).write("cloud", transaction).unwrap();
     let at_least = Positions::from([("cloud".to_owned(), position)]);
@@ -28,12 +28,12 @@ fn start(flags: &[&str], quotas: &str) -> Cluster {
     cluster
 }
 
-fn row(row: Value) -> Why {
+pub fn row(row: Value) -> Why {
     Why { row: serde_json::from_value(row).unwrap(), ..Why::default() }
 }
 
 #[track_caller]
-fn refusal(outcome: Result<Explanation, Error>) -> (u16, ErrorCode, String) {
+pub fn refusal(outcome: Result<Explanation, Error>) -> (u16, ErrorCode, String) {
     let Err(Error::Refused(problem)) = outcome else { panic!("{outcome:?} is no refusal") };
     (problem.status, problem.code, problem.detail)
 }
@@ -203,7 +203,7 @@ fn a_long_derivation_is_cut_off_with_a_mark_and_goes_on_from_there() {
             if let StepKind::Fact { position, .. } = node.kind {
                 assert_eq!(position, node.row[2].as_u64());
                 positions.extend(position);
-            } else if node.kind == StepKind::Truncated {
+            } else if matches!(node.kind, StepKind::Truncated { .. }) {
                 let (cursor, relation) = (Some(cursor.clone()), Some(node.relation));
                 open.push(Why { row: node.row, relation, program: node.program, cursor, ..why.clone() });
             }

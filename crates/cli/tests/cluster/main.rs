@@ -25,4 +25,5 @@ mod security;
 mod supervision;
 mod three_hosts;
 mod upgrades;
+mod why_not;
 mod workers;

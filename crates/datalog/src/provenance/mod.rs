@@ -10,7 +10,10 @@
 //!
 //! A recursion may have derived a row from one that a better row then subsumed. Such a premise is used only where the
 //! ranks allow no other, and the step that explains it says so.
+//!
+//! `absence` takes the same kind of step for a row that does not hold.
 
+mod absence;
 mod allowance;
 mod index;
 mod search;
@@ -19,10 +22,11 @@ mod step;
 
 use std::collections::BTreeSet;
 
+pub use absence::Absence;
 pub use allowance::{Allowance, OverLimit};
 use cutwater_plan::{Column, Plan, Relation, RelationId};
 pub use slice::Restriction;
-pub use step::{Aggregation, Derivation, Pattern, Premise, Prover, Step, escaped_bytes};
+pub use step::{Aggregation, Derivation, Pattern, Premise, Prover, Quote, Step, escaped_bytes};
 
 use crate::{
     check::{Program, Role},
@@ -53,6 +57,12 @@ impl Rules {
     /// Those that are declared, and the views that a query uses. Here an input may have rules, and be an output too.
     pub fn relations(&self) -> &[Relation] {
         &self.program.relations
+    }
+
+    /// Some relations, and all that they depend on.
+    pub fn dependencies<'n>(&self, names: impl IntoIterator<Item = &'n str>) -> impl Iterator<Item = &Relation> {
+        let needed = self.program.dependencies(names.into_iter().filter_map(|name| self.find(name)));
+        needed.into_iter().map(|id| &self.program.relations[id.0])
     }
 
     /// The plan that explaining rows of some relations takes. Its inputs are those that they depend on, and its outputs

@@ -92,11 +92,18 @@ impl<'a> Instance<'a> {
         }
     }
 
-    fn bind(&mut self, variable: Variable, datum: Datum<'a>) -> bool {
+    /// Gives an aggregate's results the values of one of its ties. Returns false if they have others.
+    pub fn take_tie(&mut self, aggregate: &Aggregate, outcome: &Outcome<'a>, tie: &[Datum<'a>]) -> bool {
+        let mut witnesses = aggregate.witnesses.iter().zip(tie);
+        self.bind(aggregate.result, outcome.result.clone())
+            && witnesses.all(|(&(_, outer), datum)| self.bind(outer, datum.clone()))
+    }
+
+    pub fn bind(&mut self, variable: Variable, datum: Datum<'a>) -> bool {
         self.bindings[variable.0].get_or_insert_with(|| datum.clone()).value() == datum.value()
     }
 
-    fn knows(&self, expression: &Expression) -> bool {
+    pub fn knows(&self, expression: &Expression) -> bool {
         expression.all_variables(|variable| self.bindings[variable.0].is_some())
     }
 }
@@ -121,7 +128,7 @@ pub(super) struct Recursion {
 pub(super) struct Outcome<'a> {
     pub result: Datum<'a>,
     /// The values of its witnesses, for each tie. Without witnesses there is one, which is empty.
-    witnesses: Vec<(Vec<Datum<'a>>, Option<Charge>)>,
+    pub witnesses: Vec<(Vec<Datum<'a>>, Option<Charge>)>,
 }
 
 /// An aggregate's outcome if it has one, and the memory of remembering it.
@@ -149,7 +156,7 @@ pub(super) struct Search<'a> {
 }
 
 /// The choices that a condition leaves.
-enum Choices<'a> {
+pub(super) enum Choices<'a> {
     /// It holds or not, and binds at most one variable.
     Check,
     Rows(&'a Atom, Matches),
@@ -196,18 +203,14 @@ impl<'a> Search<'a> {
             Choices::Ties(aggregate) => {
                 let Some(outcome) = self.aggregate(aggregate, &instance.bindings)? else { return GO_ON };
                 each(outcome.witnesses.iter(), |(tie, _)| {
-                    attempt(self, &mut |_, it| {
-                        let mut witnesses = aggregate.witnesses.iter().zip(tie);
-                        Ok(it.bind(aggregate.result, outcome.result.clone())
-                            && witnesses.all(|(&(_, outer), datum)| it.bind(outer, datum.clone())))
-                    })
+                    attempt(self, &mut |_, it| Ok(it.take_tie(aggregate, &outcome, tie)))
                 })
             }
         }
     }
 
     /// The place of the condition with the fewest choices, among those whose variables are bound far enough.
-    fn next_condition(
+    pub fn next_condition(
         &mut self,
         instance: &Instance<'a>,
         recursion: Option<Recursion>,
@@ -250,14 +253,14 @@ impl<'a> Search<'a> {
         Ok(best.map(|(_, at, choices)| (at, choices)))
     }
 
-    fn check(&mut self, condition: Condition<'a>, instance: &mut Instance<'a>) -> Result<bool, OverLimit> {
+    pub fn check(&mut self, condition: Condition<'a>, instance: &mut Instance<'a>) -> Result<bool, OverLimit> {
         let bindings = &instance.bindings;
         Ok(match condition {
             Condition::Equals(expression, wanted) => {
                 self.evaluate(expression, bindings)?.is_some_and(|datum| datum.value() == wanted.value())
             }
             Condition::Literal(Literal::Absent(atom)) => self.is_absent(atom, bindings)?,
-            Condition::Literal(Literal::Test(Test::Equal, [a, b])) => {
+            Condition::Literal(Literal::Test(Test::Equal, [a, b])) if !instance.knows(a) || !instance.knows(b) => {
                 let (known, other) = if instance.knows(a) { (a, b) } else { (b, a) };
                 self.evaluate(known, bindings)?.is_some_and(|datum| instance.equate(other, datum))
             }
@@ -285,16 +288,36 @@ impl<'a> Search<'a> {
     }
 
     fn is_absent(&mut self, atom: &'a Atom, bindings: &Bindings<'a>) -> Result<bool, OverLimit> {
-        let Some(key) = self.evaluate_all(atom.arguments.iter().flatten(), bindings)? else { return Ok(false) };
-        let columns = Vec::from_iter((0..atom.arguments.len()).filter(|&column| atom.arguments[column].is_some()));
-        let rows = &mut self.extensions[atom.relation.0].rows;
-        let mut matches = rows.search(&columns, key.iter().map(Datum::value), &mut self.allowance)?;
-        let named = |number| rows.row(number).values().zip(&atom.arguments).filter(|(_, it)| it.is_some());
-        Ok(!matches.any(|number| named(number).map(|(value, _)| value).eq(key.iter().map(Datum::value))))
+        let mut pattern = Vec::with_capacity(atom.arguments.len());
+        for argument in &atom.arguments {
+            match argument.as_ref().map(|it| self.evaluate(it, bindings)).transpose()? {
+                Some(None) => return Ok(false),
+                datum => pattern.push(datum.flatten()),
+            }
+        }
+        Ok(self.rows_matching(atom.relation, &pattern, 1)?.is_empty())
+    }
+
+    /// Up to so many rows that have these values, where there are any.
+    pub fn rows_matching(
+        &mut self,
+        relation: RelationId,
+        pattern: &[Option<Datum<'a>>],
+        most: usize,
+    ) -> Result<Vec<Row<'a>>, OverLimit> {
+        let columns = Vec::from_iter((0..pattern.len()).filter(|&column| pattern[column].is_some()));
+        let rows = &mut self.extensions[relation.0].rows;
+        let matches = rows.search(&columns, pattern.iter().flatten().map(Datum::value), &mut self.allowance)?;
+        let agrees = |(value, wanted): (Value, &Option<Datum>)| wanted.as_ref().is_none_or(|it| it.value() == value);
+        Ok(matches
+            .map(|number| rows.row(number))
+            .filter(|row| row.values().zip(pattern).all(agrees))
+            .take(most)
+            .collect())
     }
 
     /// The rows that may fit the arguments that are known.
-    fn matches(
+    pub fn matches(
         &mut self,
         atom: &'a Atom,
         instance: &Instance<'a>,
@@ -310,7 +333,7 @@ impl<'a> Search<'a> {
     }
 
     /// Extends an instance with one of an atom's matches, if that fits and is of a low enough rank.
-    fn take_row(
+    pub fn take_row(
         &mut self,
         atom: &'a Atom,
         number: usize,
@@ -342,7 +365,7 @@ impl<'a> Search<'a> {
     }
 
     /// Nothing, if the aggregate has no value.
-    fn aggregate(
+    pub fn aggregate(
         &mut self,
         aggregate: &'a Aggregate,
         bindings: &Bindings<'a>,
@@ -470,14 +493,17 @@ impl<'a> Search<'a> {
         // Any other functor has been paid for by reading its arguments.
         let weight = if matches!(functor, Functor::Builtin(_)) { functor.weight(&values, result) } else { 0 };
         self.allowance.spend(1 + weight / BYTES_PER_WORK)?;
-        let datum = match result {
-            None => return Ok(None),
-            Some(Value::Number(number)) => Datum::Borrowed(Value::Number(number)),
-            Some(Value::Symbol(text)) => {
+        result.map(|value| self.datum(value)).transpose()
+    }
+
+    /// A copy of a value that is in no row or rule.
+    pub fn datum(&self, value: Value<'_>) -> Result<Datum<'a>, OverLimit> {
+        Ok(match value {
+            Value::Number(number) => Datum::Borrowed(Value::Number(number)),
+            Value::Symbol(text) => {
                 Datum::Computed(Rc::new(Text { _charge: self.allowance.charge(text.len())?, bytes: text.into() }))
             }
-        };
-        Ok(Some(datum))
+        })
     }
 
     /// Pays for copying, comparing or hashing a value.
@@ -495,7 +521,7 @@ impl<'a> Search<'a> {
 }
 
 /// Whether a condition can be decided now, without a choice.
-fn is_check(condition: &Condition, instance: &Instance) -> bool {
+pub(super) fn is_check(condition: &Condition, instance: &Instance) -> bool {
     let knows = |expression| instance.knows(expression);
     match condition {
         Condition::Equals(expression, _) => knows(expression),

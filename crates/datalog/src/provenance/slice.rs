@@ -37,19 +37,21 @@ pub struct Restriction<'a> {
 }
 
 impl Rules {
-    /// Those under which some rows, each with the name of its relation, hold for the same reasons as without.
-    pub fn restrictions<'a>(&'a self, goals: &[(&str, &'a [Constant])]) -> Vec<Restriction<'a>> {
+    /// Those under which some rows, each with the name of its relation, hold or are absent for the same reasons as without.
+    pub fn restrictions<'a>(&'a self, goals: &[(&str, &'a [Option<Constant>])]) -> Vec<Restriction<'a>> {
         let goals = Vec::from_iter(goals.iter().filter_map(|&(name, row)| Some((self.find(name)?, row))));
         let (program, needed) = (&self.program, self.program.dependencies(goals.iter().map(|(relation, _)| *relation)));
         let clauses = Vec::from_iter(program.clauses.iter().filter(|clause| needed.contains(&clause.head.relation)));
         let columns = |&id: &RelationId| (0..program.relations[id.0].columns.len()).map(move |column| (id, column));
         let mut restrictions = Vec::new();
-        for value in goals.first().into_iter().flat_map(|(_, row)| *row).take(TRIED_VALUES) {
+        for value in goals.first().into_iter().flat_map(|(_, row)| *row).flatten().take(TRIED_VALUES) {
             // A row that is left out might have subsumed one that is kept.
             let candidates = needed.iter().filter(|id| !program.subsumptions.contains_key(id));
             let mut carried = Columns::from_iter(candidates.flat_map(columns));
             for (relation, row) in &goals {
-                (0..row.len()).filter(|&at| row[at] != *value).for_each(|at| _ = carried.remove(&(*relation, at)));
+                (0..row.len())
+                    .filter(|&at| row[at].as_ref() != Some(value))
+                    .for_each(|at| _ = carried.remove(&(*relation, at)));
             }
             let is_settled = (0..PASSES).any(|_| {
                 let before = carried.len();
@@ -98,7 +100,8 @@ mod tests {
     #[track_caller]
     fn check(rules: &str, expected: &str) {
         let text = format!(".decl edge, cut, goal(a: number, b: number) .input edge, cut .output goal {rules}");
-        let (rules, row) = (Rules::of_program(vec![File::new("", text)]).unwrap(), [1, 2].map(Constant::Number));
+        let (rules, row) =
+            (Rules::of_program(vec![File::new("", text)]).unwrap(), [1, 2].map(Constant::Number).map(Some));
         let show = |it: &Restriction| format!("{}.{}={}", it.input, it.column, it.value.value());
         assert_eq!(Vec::from_iter(rules.restrictions(&[("goal", &row)]).iter().map(show)).join(" "), expected);
     }

@@ -26,6 +26,8 @@ const FIRST_CHOICES: usize = 1 << 10;
 const CHOICES_GROWTH: usize = 8;
 /// How many of the rows that a `count` or a `sum` is over are listed.
 const LISTED_ROWS: usize = 20;
+/// How many of its ways are explained by a [thorough](Prover::thorough) prover.
+const EXPLAINED_WAYS: usize = 200;
 /// How many copies of a step's symbols its caller may hold, and what a byte may become in one, as an escape of JSON.
 const COPIES: usize = 4;
 const ESCAPE_BYTES: usize = 6;
@@ -44,23 +46,30 @@ pub enum Step<'a> {
 /// An instance of a rule.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Derivation<'a> {
-    /// The name of the rule's file.
-    pub file: &'a str,
-    /// Where the rule begins, from 1.
-    pub line: usize,
     /// The whole rule, with all its heads and alternatives.
-    pub text: &'a str,
+    pub rule: Quote<'a>,
     /// One for each atom and aggregate of the alternative that holds, in the order of the text.
     pub premises: Vec<Premise<'a>>,
     /// Whether a better row has since subsumed this one.
     pub is_subsumed: bool,
 }
 
+/// Some text of the rules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Quote<'a> {
+    /// The name of its file.
+    pub file: &'a str,
+    /// Where it begins, from 1.
+    pub line: usize,
+    /// As it is written.
+    pub text: &'a str,
+}
+
 /// A row of a relation, in which a column without a value stands for any.
 pub type Pattern<'a> = (&'a str, Vec<Option<Constant>>);
 
-/// What an instance rests on.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// What an instance rests on. The kinds after the first three say what stops one.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Premise<'a> {
     /// The relation of this name has this row.
     Present(&'a str, Vec<Constant>),
@@ -68,10 +77,22 @@ pub enum Premise<'a> {
     Absent(Pattern<'a>),
     /// An aggregate has a value.
     Aggregate(Aggregation<'a>),
+    /// No row matches, or none that leads on.
+    Lacking(Pattern<'a>),
+    /// The test with this text fails for these values of its sides, of which some may have none.
+    FailedTest(String, Vec<Option<Constant>>),
+    /// The relation has this row, which a negation forbids.
+    BlockedBy(&'a str, Vec<Constant>),
+    /// The body of a `min` or a `max` holds as it is wanted, but also with a better value.
+    Outranked(Aggregation<'a>),
+    /// The relation has this row, which subsumes those that are worse in this column.
+    Subsumed(&'a str, Vec<Constant>, usize),
+    /// A rule, or an aggregate's body, with what stops its instances, and whether the search for those was given up.
+    FailedRule(Quote<'a>, Vec<Premise<'a>>, bool),
 }
 
 /// An aggregate, for one group.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Aggregation<'a> {
     /// As it is written.
     pub text: &'a str,
@@ -87,14 +108,16 @@ pub struct Aggregation<'a> {
 
 /// Explains rows of one program or query, over one state of its inputs.
 pub struct Prover<'a> {
-    rules: &'a Rules,
-    search: Search<'a>,
+    pub(super) rules: &'a Rules,
+    pub(super) search: Search<'a>,
     /// By relation: its clauses, and the rows that it is given if it is an input.
-    clauses: Vec<Vec<&'a Clause>>,
+    pub(super) clauses: Vec<Vec<&'a Clause>>,
     given: Vec<IndexedRows<'a>>,
     lines: BTreeMap<Span, usize>,
     /// For the symbols of the latest step.
-    charges: Vec<Charge>,
+    pub(super) charges: Vec<Charge>,
+    /// If it is thorough, how many choices it has for the further ways of an aggregate.
+    thoroughness: Option<usize>,
 }
 
 impl<'a> Prover<'a> {
@@ -125,7 +148,13 @@ impl<'a> Prover<'a> {
             parsed: Vec::new(),
         };
         let given = program.relations.iter().map(|relation| rows(inputs.get(&relation.name))).collect();
-        Prover { rules, search, clauses, given, lines: BTreeMap::new(), charges: Vec::new() }
+        Prover { rules, search, clauses, given, lines: BTreeMap::new(), charges: Vec::new(), thoroughness: None }
+    }
+
+    /// The same, for rows that stand in the way of another. Its steps have all that could take their row away: also
+    /// the ways of a `count` or a `sum`, and why an aggregate has no further way, and a subsumed relation no better row.
+    pub fn thorough(self, choices: usize) -> Self {
+        Prover { thoroughness: Some(choices), ..self }
     }
 
     /// The last step by which a row is derived, if it is. The row must fit the relation's columns.
@@ -146,11 +175,14 @@ impl<'a> Prover<'a> {
         }
         let (clause, bindings) = self.lowest_instance(row, recursion)?;
         self.search.outcomes.clear();
-        let premises = self.premises(&clause.body, &bindings)?;
-        let file = &self.rules.files[clause.rule.file as usize];
-        let line = *self.lines.entry(clause.rule).or_insert_with(|| file.line_of(clause.rule.start as usize));
-        let text = self.text(clause.rule);
-        Ok(Some(Step::Derived(Derivation { file: &file.name, line, text, premises, is_subsumed })))
+        let mut premises = self.premises(&clause.body, &bindings)?;
+        let program = &self.rules.program;
+        if let Some(subsumption) = program.subsumptions.get(&head).filter(|_| self.thoroughness.is_some()) {
+            let mut key = self.pattern(&clause.head, &bindings)?;
+            key.1[subsumption.column] = None;
+            premises.push(Premise::Lacking(key));
+        }
+        Ok(Some(Step::Derived(Derivation { rule: self.quote(clause.rule), premises, is_subsumed })))
     }
 
     fn lowest_instance(&mut self, row: Row<'a>, recursion: Recursion) -> Result<(&'a Clause, Bindings<'a>), OverLimit> {
@@ -195,7 +227,11 @@ impl<'a> Prover<'a> {
                 }
                 Literal::Absent(atom) => (atom.span, Premise::Absent(self.pattern(atom, bindings)?)),
                 Literal::Aggregate(aggregate) => {
-                    (aggregate.span, Premise::Aggregate(self.sum_up(aggregate, bindings)?))
+                    let mut aggregation = self.sum_up(aggregate, bindings)?;
+                    if let Some(choices) = self.thoroughness {
+                        aggregation.premises.extend(self.further_ways(aggregate, bindings, choices)?);
+                    }
+                    (aggregate.span, Premise::Aggregate(aggregation))
                 }
                 Literal::Test(..) | Literal::Range(..) => continue,
             });
@@ -204,17 +240,22 @@ impl<'a> Prover<'a> {
         Ok(premises.into_iter().map(|(_, premise)| premise).collect())
     }
 
-    fn sum_up(&mut self, aggregate: &'a Aggregate, bindings: &Bindings<'a>) -> Result<Aggregation<'a>, OverLimit> {
+    pub(super) fn sum_up(
+        &mut self,
+        aggregate: &'a Aggregate,
+        bindings: &Bindings<'a>,
+    ) -> Result<Aggregation<'a>, OverLimit> {
         let value = |variable: Variable| bindings[variable.0].as_ref().map(Datum::value);
         let (result, selects) = (value(aggregate.result).expect("a bound result"), aggregate.summary.selects());
-        let mut ways = Vec::new();
+        let (mut ways, is_thorough) = (Vec::new(), self.thoroughness.is_some());
+        let most = if is_thorough { EXPLAINED_WAYS } else { LISTED_ROWS };
         _ = self.search.each_way(aggregate, bindings, &mut |_, target, way| {
             let mut witnesses = aggregate.witnesses.iter();
             let agrees = |&(own, outer): &(Variable, _)| way[own.0].as_ref().map(Datum::value) == value(outer);
             if !selects || target.value() == result && witnesses.all(agrees) {
                 ways.push(way);
             }
-            let is_enough = ways.len() == if selects { 1 } else { LISTED_ROWS };
+            let is_enough = ways.len() == if selects { 1 } else { most };
             Ok(if is_enough { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         })?;
         let atoms =
@@ -222,9 +263,10 @@ impl<'a> Prover<'a> {
         let first = atoms.min_by_key(|atom| atom.span);
         let (mut premises, mut rows) = (Vec::new(), Vec::new());
         for way in &ways {
-            if selects {
-                premises = self.premises(&aggregate.body, way)?;
-            } else if let Some(atom) = first {
+            if selects || is_thorough {
+                premises.extend(self.premises(&aggregate.body, way)?);
+            }
+            if let Some(atom) = first.filter(|_| !selects && rows.len() < LISTED_ROWS) {
                 rows.push(self.pattern(atom, way)?.1.into_iter().flatten().collect());
             }
         }
@@ -233,7 +275,7 @@ impl<'a> Prover<'a> {
     }
 
     /// An atom with the values that its arguments have.
-    fn pattern(&mut self, atom: &'a Atom, bindings: &Bindings<'a>) -> Result<Pattern<'a>, OverLimit> {
+    pub(super) fn pattern(&mut self, atom: &'a Atom, bindings: &Bindings<'a>) -> Result<Pattern<'a>, OverLimit> {
         let mut row = Vec::with_capacity(atom.arguments.len());
         for argument in &atom.arguments {
             let datum = argument.as_ref().map(|it| self.search.evaluate(it, bindings)).transpose()?.flatten();
@@ -243,14 +285,20 @@ impl<'a> Prover<'a> {
     }
 
     /// A value for the step.
-    fn copy(&mut self, value: Value<'_>) -> Result<Constant, OverLimit> {
+    pub(super) fn copy(&mut self, value: Value<'_>) -> Result<Constant, OverLimit> {
         if let Value::Symbol(text) = value {
             self.charges.push(self.search.allowance.charge(COPIES * escaped_bytes(text))?);
         }
         Ok(constant(value))
     }
 
-    fn text(&self, span: Span) -> &'a str {
+    pub(super) fn quote(&mut self, span: Span) -> Quote<'a> {
+        let file = &self.rules.files[span.file as usize];
+        let line = *self.lines.entry(span).or_insert_with(|| file.line_of(span.start as usize));
+        Quote { file: &file.name, line, text: self.text(span) }
+    }
+
+    pub(super) fn text(&self, span: Span) -> &'a str {
         &self.rules.files[span.file as usize].text[span.bytes()]
     }
 }

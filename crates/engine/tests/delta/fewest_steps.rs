@@ -117,6 +117,7 @@ fn height(prover: &mut Prover, relation: &str, row: &[Constant]) -> usize {
     let below = derivation.premises.iter().map(|premise| match premise {
         Premise::Present(relation, row) => height(prover, relation, row),
         Premise::Absent(_) | Premise::Aggregate(_) => 0,
+        obstacle => panic!("{obstacle:?} in a row that holds"),
     });
     1 + below.max().unwrap_or(0)
 }

@@ -71,6 +71,8 @@ pub fn examine(catalog: Arc<Catalog>, examination: Examination, logs: &dyn Logs)
             Need::Rows(wanted, _) | Need::RowsAt(wanted, _) => {
                 Supply::Rows(wanted.iter().flat_map(|(publisher, it)| select(&relations, *publisher, it)).collect())
             }
+            // Only the rows at the cut are at hand.
+            Need::History(..) => Supply::History(Vec::new()),
             Need::Replies(requests) => Supply::Replies(
                 requests.into_iter().map(|it| logs.call(it)).collect::<Result<_, _>>().map_err(unreadable)?,
             ),

@@ -1,17 +1,23 @@
-//! Why a row is in an answer: its derivation through the query and, for the operator, through the programs to the sources.
+//! Why a row is in an answer, or why none matches: the steps through the query, and on through the programs to the sources.
 //!
 //! The query is evaluated first, and the row is explained down to rows of views. Each of those comes from a source or a
 //! program, where it is explained in the same way. Programs are taken downstream first, so each is evaluated once, for all the
 //! rows that are wanted of it, and only one is in memory at a time. Last, the sources' logs tell who wrote each fact.
 //!
-//! A tenant's explanation ends with the query. No program is evaluated for it, and no log is read but the registry.
+//! Why a row is absent takes two more passes: `deletions` finds the facts that were there, and `causes` ranks all that was found.
+//!
+//! A tenant's explanation ends with the query, but for the views that have `explain`. Behind those, each program is given that
+//! tenant's rows and the shared ones, and no others. So nothing that is said can depend on another tenant's.
 
+mod causes;
+mod deletions;
+mod patterns;
 mod tree;
 mod writers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_api::Explanation;
+use cutwater_api::{Explanation, StepKind};
 use cutwater_datalog::{
     provenance::{Allowance, OverLimit, Prover, Step},
     reference::owned,
@@ -23,34 +29,45 @@ use cutwater_protocol::{
     log,
 };
 use cutwater_rows::Row;
-use cutwater_topology::{Network, Output, Publisher};
+use cutwater_topology::{Network, Output, ProgramId, Publisher, Shard, View};
 
-use self::tree::{Goal, Place, Tree};
+use self::{
+    deletions::Lack,
+    patterns::Patterns,
+    tree::{Goal, Place, Tree},
+};
 use crate::{
     scope::{Evaluated, Scope, check_row, is_wider, program_named},
-    task::Cluster,
+    task::{Cluster, Wanted},
 };
 
-pub(crate) async fn why(cluster: &Cluster, question: Why, is_operator: bool) -> Result<Vec<u8>, Failure> {
-    let Why { tenant, query, program, relation, row, limit } = question;
+/// How many rows and numbers are tried in one alternative of a rule that fails. The row that was asked about gets more, so that
+/// going on from a mark gets further.
+const CHOICES: usize = 20_000;
+const CHOICES_AT_ROOT: usize = 1_000_000;
+
+pub(crate) async fn why(cluster: &Cluster, question: Why, asker: &str) -> Result<Vec<u8>, Failure> {
+    let Why { tenant, query, program, relation, mut row, is_absent, explained, limit } = question;
     let network = &*cluster.network;
     let text = query_text(cluster, &tenant, &query).await?;
+    let is_open = |view: &&View| view.is_explained && explained.contains(&view.name);
+    let viewer = (asker != Shard::OPERATOR)
+        .then(|| Tenant { name: asker, views: network.views.values().filter(is_open).collect() });
     let (place, scope, sources) = match &program {
         None => {
             let scope = Scope::of_query(network, &tenant, &text)?;
-            let scope = if is_operator { scope.with_unlimited_inputs() } else { scope };
+            let scope = if viewer.is_none() { scope.with_unlimited_inputs() } else { scope };
             let sources = scope.sources(network);
             (Place::Query, scope, sources)
         }
         Some(name) => {
-            assert!(is_operator, "only the operator may ask about a program");
-            let unknown = || Failure::UnknownRelation(format!("no program is called `{name}`"));
-            let id = program_named(network, name).ok_or_else(unknown)?;
-            (
-                Place::Program(id),
-                Scope::of_program(network, id)?,
-                network.programs[&id].sources.iter().copied().collect(),
-            )
+            let id = program_named(network, name);
+            if let Some(viewer) = &viewer {
+                viewer.admit(network, id, relation.as_deref(), &mut row)?;
+            }
+            let id = id.ok_or_else(|| Failure::UnknownRelation(format!("no program is called `{name}`")))?;
+            let sources = network.programs[&id].sources.iter().copied().collect();
+            (Place::Program(id), Scope::of_program(network, id, asker)?, sources)
         }
     };
     let root = match &relation {
@@ -59,22 +76,32 @@ pub(crate) async fn why(cluster: &Cluster, question: Why, is_operator: bool) -> 
     };
     check_row(root, &row)?;
 
-    let memory = if is_operator { u64::MAX } else { scope.memory() };
-    let mut explainer = Explainer { cluster, tree: Tree::new(network, limit, memory), is_operator };
-    explainer.tree.want(place, &root.name, row);
+    let memory = if viewer.is_none() { u64::MAX } else { scope.memory() };
+    // Only a continuation may ask why there is no other row, or begin with a row that the relation no longer has.
+    let may_have_rows = relation.is_some() && row.contains(&None);
+    let tree = Tree::new(network, (!is_absent).then_some(limit), memory);
+    let mut explainer = Explainer { cluster, tree, viewer, is_absent, may_have_rows, lacks: Vec::new() };
+    explainer.tree.want(place, &root.name, row, is_absent);
     explainer.explain(place, &scope).await?;
-    // Only a continuation may begin with a row that the relation no longer has.
     if relation.is_none() && explainer.tree.begins_with_subsumed() {
         return Err(not_there(cluster, &root.name));
     }
     while let Some(place @ Place::Program(id)) = explainer.tree.next_place() {
-        explainer.explain(place, &Scope::of_program(network, id)?).await?;
+        explainer.explain(place, &Scope::of_program(network, id, asker)?).await?;
     }
-    let mut tree = explainer.tree;
-    let writers = writers::find(cluster, tree.facts()).await;
+    let Explainer { mut tree, viewer, lacks, .. } = explainer;
+    let losses = deletions::find(cluster, &lacks, &mut tree, memory).await;
+    let mut nodes = tree.into_nodes();
+    if is_absent {
+        nodes = causes::select(nodes, &losses, limit);
+    }
+    writers::attach(cluster, &mut nodes).await;
+    let mut nodes = Vec::from_iter(nodes.into_iter().map(|node| node.step));
+    if viewer.is_some() {
+        nodes.iter_mut().for_each(|node| node.meta = None);
+    }
     let (cursor, cut_info) = (cluster.at.cursor.clone(), cluster.describe_cut(sources));
-    let explanation = Explanation { cursor, cut_info, nodes: tree.finish(&writers) };
-    Ok(serde_json::to_vec(&explanation).expect("every document can be encoded"))
+    Ok(serde_json::to_vec(&Explanation { cursor, cut_info, nodes }).expect("every document can be encoded"))
 }
 
 async fn query_text(cluster: &Cluster, tenant: &str, name: &str) -> Result<String, Failure> {
@@ -93,14 +120,54 @@ async fn query_text(cluster: &Cluster, tenant: &str, name: &str) -> Result<Strin
 }
 
 fn not_there(cluster: &Cluster, relation: &str) -> Failure {
-    let help = "for a row that a diff deleted, ask at the cursor before that diff";
+    let help = "ask why it is `absent`, or at the cursor before the diff that deleted it";
     Failure::UnknownRow(format!("`{relation}` has no such row at cut {}; {help}", cluster.at.cut))
+}
+
+/// An asker who is not the operator.
+struct Tenant<'c> {
+    name: &'c str,
+    /// Those that have `explain`, both at the cut and now.
+    views: Vec<&'c View>,
+}
+
+impl Tenant<'_> {
+    /// Refuses a question about a program, unless an explanation could lead there. The words do not tell what exists.
+    fn admit(
+        &self,
+        network: &Network,
+        program: Option<ProgramId>,
+        relation: Option<&str>,
+        row: &mut [Option<Constant>],
+    ) -> Result<(), Failure> {
+        let upstream = network.upstream(self.views.iter().copied());
+        let is_behind =
+            |(id, name): &(ProgramId, &str)| upstream.relations.get(id).is_some_and(|it| it.contains(*name));
+        let is_own = program.zip(relation).filter(is_behind).is_some_and(|(id, name)| {
+            let program = &network.programs[&id];
+            let index = program.plan.relations.iter().position(|relation| relation.name == name);
+            confine(row, index.and_then(|index| program.tenant_column(index)).map(|column| (column, self.name)))
+        });
+        let detail = "of the programs, a tenant may ask only about its own rows behind a view with `explain`";
+        if is_own { Ok(()) } else { Err(Failure::Forbidden(detail.to_owned())) }
+    }
+}
+
+/// Narrows a pattern to a tenant's rows, if only those are wanted. Returns false if it matches none of them.
+fn confine(row: &mut [Option<Constant>], having: Option<(usize, &str)>) -> bool {
+    let Some((column, tenant)) = having else { return true };
+    let name = Constant::Symbol(tenant.into());
+    row.get_mut(column).is_none_or(|value| *value.get_or_insert_with(|| name.clone()) == name)
 }
 
 struct Explainer<'c> {
     cluster: &'c Cluster,
     tree: Tree<'c>,
-    is_operator: bool,
+    viewer: Option<Tenant<'c>>,
+    /// Whether the question is why a row is absent, and whether its pattern may match any.
+    is_absent: bool,
+    may_have_rows: bool,
+    lacks: Vec<Lack>,
 }
 
 impl Explainer<'_> {
@@ -109,13 +176,16 @@ impl Explainer<'_> {
         let relations = Vec::from_iter(BTreeSet::from_iter(self.tree.goals(place).map(|goal| &*goal.relation)));
         let goals = Vec::from_iter(self.tree.goals(place).map(|goal| (&*goal.relation, &*goal.row)));
         let evaluated = scope.evaluate(self.cluster, &relations, &scope.rules.restrictions(&goals)).await?;
-        let given = self.prove(place, scope, &evaluated)?;
-        let network = &self.cluster.network;
-        for (input, goals) in given {
-            let origins = origins(&evaluated, &input, &goals);
-            for (goal, (origin, row)) in goals.into_iter().zip(origins) {
-                let origin = self.is_operator.then(|| self.want_output(network, origin, row));
+        for (input, goals) in self.prove(place, scope, &evaluated)? {
+            let is_named = |view: &&View| view.name == input;
+            let is_open = place != Place::Query || self.viewer.as_ref().is_none_or(|it| it.views.iter().any(is_named));
+            let (absent, present): (Vec<_>, Vec<_>) = goals.into_iter().partition(|goal| goal.is_absent);
+            for (goal, (origin, row)) in present.iter().zip(origins(&evaluated, &input, &present)) {
+                let origin = is_open.then(|| self.want_output(origin, row));
                 self.tree.settle_input(place, goal, origin);
+            }
+            if is_open {
+                self.look_upstream(place, scope.origins(&input), &evaluated.origins[&input], &absent);
             }
         }
         Ok(())
@@ -130,15 +200,14 @@ impl Explainer<'_> {
     ) -> Result<BTreeMap<String, Vec<Goal>>, Failure> {
         let (work, patience) = (scope.search_work, self.cluster.patience.clone());
         let allowance = Allowance::new(work, evaluated.room, move || patience.times() > 0);
-        let mut prover = Prover::new(&scope.rules, &evaluated.plan, &evaluated.tables, allowance);
+        let prover = Prover::new(&scope.rules, &evaluated.plan, &evaluated.tables, allowance);
+        let mut prover = if self.is_absent { prover.thorough(CHOICES) } else { prover };
         let mut given = BTreeMap::<_, Vec<_>>::new();
-        while let Some(goal) = self.tree.next_goal(place) {
-            match prover.step(&goal.relation, &goal.row) {
-                Ok(Some(Step::Derived(derivation))) => self.tree.settle_derived(place, goal, derivation),
-                Ok(Some(Step::Given)) if goal.relation == clock::NAME => self.tree.settle_time(goal),
-                Ok(Some(Step::Given)) => given.entry(goal.relation.clone()).or_default().push(goal),
-                Ok(None) if goal.is_root() => return Err(not_there(self.cluster, &goal.relation)),
-                Ok(None) => panic!("a premise, or a row of a program's stream, does not follow from the rules"),
+        let room = self.tree.room_for_a_place();
+        while let Some(goal) = self.tree.next_goal(place, room) {
+            match self.take_step(place, &mut prover, &goal)? {
+                Ok(false) => {}
+                Ok(true) => given.entry(goal.relation.clone()).or_default().push(goal),
                 Err(_) if !goal.is_root() => {}
                 Err(OverLimit::Work) => return Err(scope.failure(OverBudget::Work(work))),
                 Err(OverLimit::Memory) => return Err(scope.failure(OverBudget::Bytes(evaluated.room))),
@@ -147,25 +216,95 @@ impl Explainer<'_> {
         Ok(given)
     }
 
-    /// The node of a row that a source or a program offers.
-    fn want_output(&mut self, network: &Network, output: Output, row: Vec<Constant>) -> usize {
-        match output.publisher {
-            Publisher::Source(source) => self.tree.add_fact(source, output.relation, row),
-            Publisher::Program(id) => {
-                let relation = &network.programs[&id].plan.relations[output.relation];
-                self.tree.want(Place::Program(id), &relation.name, row)
+    /// Returns whether the goal is left to where an input comes from.
+    fn take_step(
+        &mut self,
+        place: Place,
+        prover: &mut Prover,
+        goal: &Goal,
+    ) -> Result<Result<bool, OverLimit>, Failure> {
+        let Goal { relation, row, .. } = goal;
+        if goal.is_absent {
+            let absence = prover.absence(relation, row, if goal.is_root() { CHOICES_AT_ROOT } else { CHOICES });
+            if goal.is_root() && !self.may_have_rows && absence.as_ref().is_ok_and(|absence| absence.has_rows) {
+                let cut = self.cluster.at.cut;
+                return Err(Failure::RowExists(format!(
+                    "`{relation}` has such a row at cut {cut}; ask without `absent`"
+                )));
             }
-            Publisher::Cuts | Publisher::Registry => unreachable!("no input is a built-in log"),
+            return Ok(absence.map(|absence| {
+                let is_input = absence.is_input && relation != clock::NAME;
+                self.tree.settle_absent(place, goal, absence);
+                is_input
+            }));
         }
+        match prover.step(relation, &Vec::from_iter(row.iter().flatten().cloned())) {
+            Ok(Some(Step::Derived(derivation))) => self.tree.settle_derived(place, goal, derivation),
+            Ok(Some(Step::Given)) if relation == clock::NAME => self.tree.settle_time(goal),
+            Ok(Some(Step::Given)) => return Ok(Ok(true)),
+            Ok(None) if goal.is_root() => return Err(not_there(self.cluster, relation)),
+            Ok(None) => panic!("a premise, or a row of a program's stream, does not follow from the rules"),
+            Err(limit) => return Ok(Err(limit)),
+        }
+        Ok(Ok(false))
+    }
+
+    /// The node of a row that a source or a program offers.
+    fn want_output(&mut self, output: Output, row: Vec<Constant>) -> usize {
+        let (_, relation) = self.cluster.network.relation_of(output).expect("no input is a built-in log");
+        match output.publisher {
+            Publisher::Source(source) => self.tree.add_fact(source, output.relation, row, None),
+            publisher => self.tree.want(publisher.into(), &relation.name, row.into_iter().map(Some).collect(), false),
+        }
+    }
+
+    /// Asks each relation of which an input is the union why it lacks some rows.
+    fn look_upstream(
+        &mut self,
+        place: Place,
+        from: &[Wanted],
+        rows: &[(Output, cutwater_rows::Changes)],
+        goals: &[Goal],
+    ) {
+        let mut premises = vec![Vec::new(); goals.len()];
+        for (&Wanted { output, having }, (_, rows)) in from.iter().zip(rows) {
+            let (_, relation) = self.cluster.network.relation_of(output).expect("no input is a built-in log");
+            let (first, at) = (self.lacks.len(), Place::from(output.publisher));
+            for (goal, premises) in goals.iter().zip(&mut premises) {
+                let mut row = goal.row.clone();
+                row.resize(relation.columns.len(), None);
+                if confine(&mut row, having) {
+                    let node = self.tree.want(at, &relation.name, row.clone(), true);
+                    premises.push(node);
+                    let (tenant_column, is_in_view) = (having.map(|(column, _)| column), place == Place::Query);
+                    if is_in_view || matches!(at, Place::Source(_)) {
+                        self.lacks.push(Lack { node, output, row, tenant_column, is_in_view });
+                    }
+                }
+            }
+            if let Place::Source(id) = at {
+                let (lacks, source) = (&self.lacks[first..], &self.cluster.network.sources[id.0].name);
+                let matched = Patterns::new(lacks.iter().map(|lack| &*lack.row)).matched_in(rows);
+                for (lack, has_rows) in lacks.iter().zip(matched) {
+                    let kind = match has_rows {
+                        true => StepKind::NoOther { premises: Vec::new(), source: Some(source.clone()) },
+                        false => StepKind::Missing { source: source.clone(), position: None, cut: None, time: None },
+                    };
+                    self.tree.settle(lack.node, kind);
+                }
+            }
+        }
+        goals.iter().zip(premises).for_each(|(goal, premises)| self.tree.add_origins(place, goal, premises));
     }
 }
 
 /// For each of some rows of an input, the first relation of its union that has it, and the row as it is there. Sources come before programs.
 fn origins(evaluated: &Evaluated, input: &str, goals: &[Goal]) -> Vec<(Output, Vec<Constant>)> {
-    let (all, width) = (&evaluated.origins[input], goals[0].row.len());
+    let Some(width) = goals.first().map(|goal| goal.row.len()) else { return Vec::new() };
+    let all = &evaluated.origins[input];
     let ((last, rows), others) = all.split_last().expect("an origin");
     let searched = if is_wider(rows, width) { all } else { others };
-    let encoded = Vec::from_iter(goals.iter().map(|goal| Row::encode(goal.row.iter().map(Constant::value))));
+    let encoded = Vec::from_iter(goals.iter().map(|goal| Row::encode(goal.row.iter().flatten().map(Constant::value))));
     let mut found = BTreeMap::from_iter(encoded.iter().map(|row| (&row[..], None)));
     for (output, rows) in searched {
         for (_, row) in rows.iter() {

@@ -56,6 +56,7 @@ fn status(code: ErrorCode) -> StatusCode {
         | ErrorCode::VersionConflict
         | ErrorCode::QueryFailed
         | ErrorCode::MixesTenants
+        | ErrorCode::RowExists
         | ErrorCode::HasParameters
         | ErrorCode::ProgramFailed
         | ErrorCode::NotAcked

@@ -296,7 +296,12 @@ impl Entry {
     }
 
     fn ask(&mut self, io: &mut dyn Io, shared: &mut Shared, layout: &Layout, cut: Cut) -> Result<(), Refusal> {
-        let Examine { asker, question, cursor, .. } = self.request.clone();
+        let Examine { asker, mut question, cursor, .. } = self.request.clone();
+        if let Question::Why(why) = &mut question {
+            // What has been closed to tenants is closed at once, at any cut.
+            let views = shared.catalog.network().views.values();
+            why.explained = views.filter(|view| view.is_explained).map(|view| view.name.clone()).collect();
+        }
         let is_kept = cut >= shared.cuts.follower.floor();
         let revision = shared.catalog.revision_at((shared.cuts.epoch(), cut));
         let header = revision.and_then(|revision| shared.cuts.event_header(cut, revision.number)).filter(|_| is_kept);
@@ -339,6 +344,8 @@ fn refusal(failure: Failure, has_cursor: bool) -> Refusal {
         Failure::UnknownRelation(detail) => Refusal::new(ErrorCode::UnknownRelation, detail),
         Failure::BadRow(detail) => Refusal::new(ErrorCode::BadRow, detail),
         Failure::UnknownRow(detail) => Refusal::new(ErrorCode::UnknownRow, detail),
+        Failure::RowExists(detail) => Refusal::new(ErrorCode::RowExists, detail),
+        Failure::Forbidden(detail) => Refusal::new(ErrorCode::Forbidden, detail),
         Failure::Gone if has_cursor => {
             Refusal::new(ErrorCode::CursorGone, "the cursor is older than the retention, or than the query")
         }

@@ -343,8 +343,7 @@ fn a_watch_that_is_cancelled_gets_nothing_more_and_its_tenants_others_go_on() {
 fn a_tenants_questions_are_limited_before_any_log_is_asked() {
     let mut cluster = Cluster::start();
     let why = |tenant: &str| {
-        let why =
-            Why { tenant: tenant.into(), query: "q".into(), program: None, relation: None, row: Vec::new(), limit: 1 };
+        let why = Why { tenant: tenant.into(), query: "q".into(), limit: 1, ..Why::default() };
         Request::Examine(Examine {
             asker: tenant.into(),
             question: Question::Why(why),

@@ -3,6 +3,7 @@
 //! The networks of the other runs have a few simple rules. Here each program and query is one of `datalog::random`, so it has
 //! any of the language. `EXPLANATION_SEEDS=N` runs more of them.
 
+mod absences;
 mod checker;
 mod model;
 mod questions;
@@ -28,7 +29,7 @@ use serde::de::DeserializeOwned;
 use test_case::test_matrix;
 
 use self::{
-    checker::{Checker, row},
+    checker::{Checker, pattern, row},
     model::{Edit, Model, Source, State},
 };
 use crate::{
@@ -134,15 +135,19 @@ struct Run {
 }
 
 impl Run {
+    fn new(rng: &mut Rng, seed: u64, model: Model, retention: Duration, counts: &mut Counts) -> Run {
+        let network = Network::check(&model.definition()).unwrap_or_else(|errors| panic!("{errors}"));
+        // The nemesis wants one, but only for the fault that is left out.
+        let unused = RandomNetwork::new(rng);
+        let cluster = Cluster::of(World::new(seed), network, unused, &Placement::default(), retention);
+        Run { cluster, model: RefCell::new(model), counts: RefCell::new(std::mem::take(counts)) }
+    }
+
     /// Odd seeds have faults, and every fourth a short retention.
     fn play(seed: u64, model: Model, edit: impl FnMut(&mut Rng) -> (usize, Edit), counts: &mut Counts) {
         let mut rng = Rng::with_seed(seed);
-        let network = Network::check(&model.definition()).unwrap_or_else(|errors| panic!("{errors}"));
         let retention = if seed % 4 == 3 { Duration::from_secs(2) } else { LONG_RETENTION };
-        // The nemesis wants one, but only for the fault that is left out.
-        let unused = RandomNetwork::new(&mut rng);
-        let cluster = Cluster::of(World::new(seed), network, unused, &Placement::default(), retention);
-        let run = Run { cluster, model: RefCell::new(model), counts: RefCell::new(std::mem::take(counts)) };
+        let run = Run::new(&mut rng, seed, model, retention, counts);
         let faults =
             Vec::from_iter(Fault::ALL.into_iter().filter(|&fault| seed % 2 == 1 && fault != Fault::DeposedLeader));
         let cluster = &run.cluster;
@@ -178,16 +183,20 @@ impl Run {
     async fn keep_writing(&self, mut rng: Rng, mut edit: impl FnMut(&mut Rng) -> (usize, Edit)) {
         while !self.cluster.closing.get() {
             let (index, edit) = edit(&mut rng);
-            let transaction = {
-                let source = &mut self.model.borrow_mut().sources[index];
-                let transaction = source.transaction(&edit);
-                source.log.push(edit);
-                let idempotency_key = Some(IdempotencyKey { producer: "writer".into(), seq: source.log.len() as u64 });
-                Transaction { idempotency_key, ..transaction }
-            };
-            retry(&self.cluster, &mut rng, Request::Write { source: SourceId(index), batch: transaction.into() }).await;
+            self.write(&mut rng, index, edit).await;
             self.cluster.sleep(random_duration(&mut rng, Duration::from_secs(1))).await;
         }
+    }
+
+    async fn write(&self, rng: &mut Rng, index: usize, edit: Edit) {
+        let transaction = {
+            let source = &mut self.model.borrow_mut().sources[index];
+            let transaction = source.transaction(&edit);
+            source.log.push(edit);
+            let idempotency_key = Some(IdempotencyKey { producer: "writer".into(), seq: source.log.len() as u64 });
+            Transaction { idempotency_key, ..transaction }
+        };
+        retry(&self.cluster, rng, Request::Write { source: SourceId(index), batch: transaction.into() }).await;
     }
 
     /// Takes a cursor, lets the cluster move on, and asks about that cursor.
@@ -201,16 +210,19 @@ impl Run {
             let answer = state.answer();
             let ask = |row: Vec<Constant>, limit| {
                 let (tenant, query) = (tenant.to_owned(), format!("q{query}"));
-                Why { tenant, query, program: None, relation: None, row, limit }
+                Why { tenant, query, row: row.into_iter().map(Some).collect(), limit, ..Why::default() }
             };
             for row in rng.choose_multiple(answer.iter().cloned(), ROWS) {
                 let why = ask(row, if rng.u8(..4) == 0 { rng.usize(1..12) } else { 10_000 });
                 self.explain(&mut rng, (asker, cursor), &state, why).await;
             }
             if let Some(other) = near_miss(&mut rng, &answer) {
-                let refused = self.ask::<Explanation>(&mut rng, (asker, cursor), Question::Why(ask(other, 10))).await;
+                let refused =
+                    self.ask::<Explanation>(&mut rng, (asker, cursor), Question::Why(ask(other.clone(), 10))).await;
                 assert!(matches!(refused, Err(ErrorCode::UnknownRow | ErrorCode::CursorGone)), "{refused:?}");
                 self.count("not there");
+                let why = Why { is_absent: true, ..ask(other, rng.usize(1..200)) };
+                self.explain(&mut rng, (asker, cursor), &state, why).await;
             }
             if asker == Shard::OPERATOR {
                 self.show(&mut rng, cursor, &state).await;
@@ -231,7 +243,7 @@ impl Run {
                 Ok(explanation) => explanation,
                 Err(code) => return assert_eq!(code, ErrorCode::CursorGone, "{why:?}"),
             };
-            assert_eq!(row(&explanation.nodes[0].row), why.row);
+            assert_eq!(pattern(&explanation.nodes[0].row), why.row);
             let (reaches_sources, keeps_everything) =
                 (asker == Shard::OPERATOR, self.cluster.retention == LONG_RETENTION);
             Checker {
@@ -242,22 +254,17 @@ impl Run {
                 keeps_everything,
             }
             .check();
+            if why.is_absent {
+                return self.count("absences");
+            }
             self.count(if above.is_empty() { "rows" } else { "continuations" });
             above.push((why.program.clone(), why.relation.clone(), why.row.clone()));
             let mut marks = Vec::new();
             for node in explanation.nodes {
-                self.count(match node.kind {
-                    StepKind::Rule { subsumed: true, .. } => "subsumed",
-                    StepKind::Rule { .. } => "rule",
-                    StepKind::View { .. } => "view",
-                    StepKind::Fact { .. } => "fact",
-                    StepKind::Time => "time",
-                    StepKind::Absent => "absent",
-                    StepKind::Aggregate { .. } => "aggregate",
-                    StepKind::Truncated => "truncated",
-                });
+                self.count_kind(&node.kind);
                 marks.extend(
-                    (node.kind == StepKind::Truncated).then(|| (node.program, Some(node.relation), row(&node.row))),
+                    matches!(node.kind, StepKind::Truncated { .. })
+                        .then(|| (node.program, Some(node.relation), pattern(&node.row))),
                 );
             }
             assert!(marks.iter().all(|mark| !above.contains(mark)), "promise 10: going on leads back to {marks:?}");
@@ -340,6 +347,25 @@ impl Run {
             self.count("retries");
             back_off(&self.cluster, rng).await;
         }
+    }
+
+    fn count_kind(&self, kind: &StepKind) {
+        self.count(match kind {
+            StepKind::Rule { subsumed: true, .. } => "subsumed",
+            StepKind::Rule { .. } => "rule",
+            StepKind::View { .. } => "view",
+            StepKind::Fact { .. } => "fact",
+            StepKind::Time => "time",
+            StepKind::Absent { .. } => "absent",
+            StepKind::NoOther { .. } => "no other",
+            StepKind::FailedRule { .. } => "failed rule",
+            StepKind::Missing { .. } => "missing",
+            StepKind::FailedTest { .. } => "failed test",
+            StepKind::BlockedBy { .. } => "blocked by",
+            StepKind::Outranked { .. } => "outranked",
+            StepKind::Aggregate { .. } => "aggregate",
+            StepKind::Truncated { .. } => "truncated",
+        });
     }
 
     fn count(&self, name: &'static str) {

@@ -29,6 +29,8 @@ pub(super) struct Model {
     pub views: Wiring,
     /// The index and the name of the tenant's column, in each view that is not public.
     pub tenant_columns: BTreeMap<String, (usize, String)>,
+    /// Whether those views have `explain`.
+    pub is_explained: bool,
     /// Query `i` is named `q{i}`.
     pub queries: Vec<String>,
     /// The declarations by which the reference evaluator knows the views.
@@ -106,7 +108,9 @@ impl Model {
         }
         for (view, from) in &self.views {
             let column = self.tenant_columns.get(view);
-            let audience = column.map_or("public = true".to_owned(), |(_, name)| format!("tenant_column = '{name}'"));
+            let audience = column.map_or("public = true".to_owned(), |(_, name)| {
+                format!("tenant_column = '{name}', explain = {}", self.is_explained)
+            });
             text += &format!("views.{view} = {{ from = {:?}, {audience} }}\n", names(from));
         }
         Definition::new(&text, files.iter().map(|(path, text)| (&**path, &**text)))

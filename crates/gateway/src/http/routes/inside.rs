@@ -1,4 +1,4 @@
-//! Looking inside: why a row is in an answer, the rows of any relation, and every tenant's queries.
+//! Looking inside: why a row is in an answer or is not, the rows of any relation, and every tenant's queries.
 
 use std::sync::Arc;
 
@@ -10,7 +10,6 @@ use axum::{
 };
 use cutwater_api::{ErrorCode, Explanation, RelationRows, Subject, TenantQuery, Why};
 use cutwater_datalog::MAX_COLUMNS;
-use cutwater_plan::Constant;
 use cutwater_protocol::Position;
 use cutwater_protocol::{
     examine,
@@ -41,14 +40,14 @@ const MAX_NODES: usize = 100_000;
 
 /// Explain a row
 ///
-/// A derivation of the row at one cut, in terms of the rules as they are written. A tenant's ends at rows of its views. The
-/// operator's goes on through the programs, to the facts of the sources and the transactions that wrote them. For a row that
-/// a diff deleted, ask at the cursor before that diff.
+/// A derivation of the row at one cut, in terms of the rules as they are written; or with `absent`, what keeps it from being derived.
+/// The operator's goes on through the programs, to the facts of the sources and the transactions that wrote or deleted them.
+/// A tenant's does so only behind the views that have `explain`.
 #[utoipa::path(
     post, path = "/v1/queries/{name}/why", tag = "queries",
     params(("name" = String, Path, description = "The query's name")),
     request_body = Why,
-    responses((status = OK, description = "The row holds, and this is why", body = Explanation)),
+    responses((status = OK, description = "The row holds, or with `absent` does not, and this is why", body = Explanation)),
 )]
 pub(super) async fn explain_row(
     State(app): State<Arc<AppState>>,
@@ -56,11 +55,11 @@ pub(super) async fn explain_row(
     OwnerWithBody(owner, body): OwnerWithBody,
 ) -> Result<Response, HttpError> {
     let bad_body = |detail: String| Refusal::new(ErrorCode::BadBody, detail);
-    let Why { row, cursor, tenant, relation, program, limit } =
+    let Why { row, absent, cursor, tenant, relation, program, limit } =
         serde_json::from_slice(&body).map_err(|error| bad_body(error.to_string()))?;
     let asker = owner.tenant;
-    if asker != Shard::OPERATOR && (program.is_some() || tenant.as_ref().is_some_and(|tenant| *tenant != asker)) {
-        let detail = "only the operator may ask about a program, or about another's query";
+    if asker != Shard::OPERATOR && tenant.as_ref().is_some_and(|tenant| *tenant != asker) {
+        let detail = "only the operator may ask about another's query";
         return Err(Refusal::new(ErrorCode::Forbidden, detail).into());
     }
     if tenant.as_ref().is_some_and(|name| format!("tenant:{name}").parse::<Subject>().is_err()) {
@@ -77,14 +76,9 @@ pub(super) async fn explain_row(
     if row.len() > MAX_COLUMNS {
         return Err(Refusal::new(ErrorCode::BadRow, "no relation has so many columns").into());
     }
-    let row = row.iter().map(constant).collect::<Result<_, _>>()?;
-    let question = Question::Why(examine::Why { tenant, query, program, relation, row, limit });
-    Ok(examine(&app, (asker, &owner.account, owner.expiry), question, (cursor, Vec::new())).await?)
-}
-
-fn constant(value: &serde_json::Value) -> Result<Constant, Refusal> {
-    let constant = value.as_str().map(|text| Constant::Symbol(text.into())).or(value.as_i64().map(Constant::Number));
-    constant.ok_or_else(|| Refusal::new(ErrorCode::BadRow, "a row has only strings and integers of 64 bits"))
+    let row = examine::pattern(&row, absent).map_err(|detail| Refusal::new(ErrorCode::BadRow, detail))?;
+    let why = examine::Why { tenant, query, program, relation, row, is_absent: absent, limit, explained: Vec::new() };
+    Ok(examine(&app, (asker, &owner.account, owner.expiry), Question::Why(why), (cursor, Vec::new())).await?)
 }
 
 #[derive(Deserialize, IntoParams)]
