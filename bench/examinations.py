@@ -24,6 +24,7 @@ class Asker:
         owned = sorted(filter(tenant, self.queries), key=tenant)
         self.by_tenant = [list(own) for _, own in itertools.groupby(owned, tenant)]
         self.loaded = {path.stem: path.read_bytes().count(b"\n") for path in workload.glob("load/*.jsonl")}
+        self.watched, self.seen = {}, {}
 
     def access(self):
         urls = ",".join(node["url"] for node in samples.nodes(self.record) if "url" in node)
@@ -40,15 +41,25 @@ class Asker:
             answer if answer and any(at > self.loaded[source] for source, at in answer["positions"].items()) else None
         )
 
+    def named(self, name):
+        return [query for query in self.queries if query["name"] == name]
+
     def why(self, name):
-        query = random.choice([query for query in self.queries if query["name"] == name])
+        query = random.choice(self.named(name))
         if (answer := self.answer_in_traffic(query)) and answer["rows"]:
             row = json.dumps(random.choice(answer["rows"]))
             command = ["why", name, row, "--at", answer["cursor"], "--tenant", query["tenant"], "--json"]
-            return command, lambda printed: {
-                "nodes": len(printed["nodes"]),
-                "programs": len({node["program"] for node in printed["nodes"] if "program" in node}),
-            }
+            return command, count_nodes
+
+    def why_not(self, name):
+        """Asks about a row that one of a few tenants' answers has lost since the last look."""
+        query = random.choice(self.watched.setdefault(name, random.sample(self.named(name), 40)))
+        if answer := self.answer_in_traffic(query):
+            earlier, self.seen[query["tenant"]] = self.seen.get(query["tenant"], []), answer["rows"]
+            gone = [row for row in earlier if row not in answer["rows"]]
+            if gone:
+                row, at = json.dumps(gone[0]), answer["cursor"]
+                return ["why", name, row, "--absent", "--at", at, "--tenant", query["tenant"], "--json"], count_nodes
 
     def ask(self, _):
         """Each tenant is as likely as any other. The rows must be those of its registered query."""
@@ -91,6 +102,11 @@ class Asker:
         finally:
             self.lines.append(f"{question.__name__} {name}: {summary([outcome for _, outcome in outcomes])}")
             self.lines.extend(by_minute(outcomes))
+
+
+def count_nodes(printed):
+    nodes = printed["nodes"]
+    return {"nodes": len(nodes), "programs": len({node["program"] for node in nodes if "program" in node})}
 
 
 def by_minute(outcomes):

@@ -22,6 +22,8 @@ pub struct Upstream {
     pub relations: BTreeMap<ProgramId, BTreeSet<String>>,
     /// Each relation of a stream, with the column in which a reader finds the tenant.
     reads: BTreeSet<(Output, Option<usize>)>,
+    /// The columns of those that some rule joins with the tenant, though it may not keep them apart.
+    joined: BTreeMap<Output, usize>,
 }
 
 /// Why a view cannot be opened.
@@ -37,17 +39,26 @@ impl Network {
         let mut parsed = BTreeMap::new();
         for (&id, program) in self.programs.iter().rev() {
             let outputs = upstream.reads.iter().filter(|(output, _)| output.publisher == Publisher::Program(id));
-            let outputs = Vec::from_iter(outputs.map(|(output, _)| &*program.plan.relations[output.relation].name));
+            let outputs = Vec::from_iter(
+                outputs.map(|&(output, column)| (&*program.plan.relations[output.relation].name, column)),
+            );
             if outputs.is_empty() {
                 continue;
             }
             let parse = || Rules::of_program(self.definition.rules_of(&program.name));
             // Rules that are no longer accepted explain nothing.
             let Ok(rules) = parsed.entry(std::sync::Arc::as_ptr(&program.plan)).or_insert_with(parse) else { continue };
-            let names = BTreeSet::from_iter(rules.dependencies(outputs).map(|relation| relation.name.clone()));
+            let names = BTreeSet::from_iter(
+                rules.dependencies(outputs.iter().map(|it| it.0)).map(|relation| relation.name.clone()),
+            );
+            let joined = BTreeMap::from_iter(
+                rules.columns_joined_with(outputs.iter().filter_map(|&(name, column)| Some((name, column?)))),
+            );
             for (input, from) in program.inputs.iter().filter(|it| names.contains(&program.plan.relations[it.0.0].name))
             {
                 upstream.reads.extend(from.iter().map(|&output| (output, program.tenant_column(input.0))));
+                let column = joined.get(&*program.plan.relations[input.0].name);
+                upstream.joined.extend(from.iter().filter_map(|&output| Some((output, *column?))));
             }
             upstream.relations.insert(id, names);
         }
@@ -80,7 +91,13 @@ impl Network {
         for &(output, read) in &upstream.reads {
             let Some((owner, relation)) = self.relation_of(output) else { continue };
             let is_named = |it: &Column| it.kind == Type::Symbol && it.name == view.columns[column].name;
-            let suspected = || owned.get(&output).copied().or(relation.columns.iter().position(is_named));
+            let suspected = || {
+                owned
+                    .get(&output)
+                    .or(upstream.joined.get(&output))
+                    .copied()
+                    .or(relation.columns.iter().position(is_named))
+            };
             let offered = match output.publisher {
                 Publisher::Source(id) if self.sources[id.0].is_open_to_tenants => Some(0),
                 Publisher::Source(_) => read.or_else(suspected),
@@ -98,7 +115,7 @@ impl Network {
         Ok(())
     }
 
-    /// Says which relations of sources every tenant can see through the views with `explain`.
+    /// Says which relations of sources are shared behind the views with `explain`.
     pub(crate) fn note_on_shared_relations(&self) -> Option<String> {
         let upstream = self.upstream(self.views.values().filter(|view| view.is_explained));
         let shared = upstream
@@ -109,7 +126,7 @@ impl Network {
         let names = Vec::from_iter(names.map(|(owner, relation)| format!("`{owner}.{}`", relation.name))).join(", ");
         (!names.is_empty()).then(|| {
             format!(
-                "note: through `explain = true`, any tenant can see any row of {names}\n  \
+                "note: through `explain = true`, a tenant can see the rows of {names} that the rules join with its own\n  \
                 = help: a relation without a column for the tenant is shared by all; give it one if its rows belong to tenants"
             )
         })
@@ -148,7 +165,7 @@ mod tests {
     fn a_view_is_opened_if_all_behind_it_is_one_tenants_or_shared() {
         assert_eq!(check("o(t, n) :- i(t, x), !j(t, x), n = count : { k(t, _) }.", ""), Ok(vec![]));
         let notes = check("o(t, x) :- i(t, x), !c(x).", "").unwrap();
-        assert!(matches!(&notes[..], [note] if note.contains("any tenant can see any row of `s.c`\n")), "{notes:?}");
+        assert!(matches!(&notes[..], [note] if note.contains("a tenant can see the rows of `s.c` that")), "{notes:?}");
     }
 
     #[test]
@@ -157,6 +174,12 @@ mod tests {
             ("o(t, x) :- i(t, x), i(_, x + 1).", "", "`p` does not keep tenants apart, at p.dl:2"),
             ("o(t, n) :- i(t, _), n = count : { i(_, _) }.", "", "`p` does not keep tenants apart"),
             (".decl r(x: number) r(x) :- c(x). r(x + 1) :- r(x), c(x). o(t, x) :- i(t, x), r(x).", "", "tenants apart"),
+            ("o(t, x) :- i(t, x), k(t, _), !k(_, x).", "", "`s.k` is not kept apart by its column `owner`"),
+            (
+                ".decl m(u: symbol, x: number) m(u, x) :- k(u, x). o(t, x) :- i(t, x), k(u, _), u = t, !m(_, x).",
+                "",
+                "`s.k`",
+            ),
             // Only its name, or another reader, shows that the column has tenants.
             ("o(t, x) :- i(t, x), !j(_, x).", "", "`s.j` is not kept apart by its column `t`"),
             ("o(t, x) :- i(t, x), !k(_, x).", "views.w = { from = 's.k', tenant_column = 'owner' }", "`s.k` is not"),

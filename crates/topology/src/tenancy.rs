@@ -44,6 +44,11 @@ impl Program {
         self.tenant_columns.get(&RelationId(relation)).copied()
     }
 
+    /// The same by its name. If it has none, all tenants share it.
+    pub fn tenant_column_of(&self, name: &str) -> Option<usize> {
+        self.tenant_column(self.plan.relations.iter().position(|relation| relation.name == name)?)
+    }
+
     /// Each relation that it reads, with the column in which it finds the tenant.
     pub(crate) fn reads(&self) -> impl Iterator<Item = (Output, Option<usize>)> {
         self.inputs.iter().flat_map(|(input, from)| from.iter().map(|&output| (output, self.tenant_column(input.0))))

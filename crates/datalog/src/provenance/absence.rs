@@ -13,8 +13,9 @@ use cutwater_rows::Value;
 
 use super::{
     allowance::OverLimit,
-    search::{Bindings, Choices, Condition, Datum, Instance, is_check},
-    step::{Pattern, Premise, Prover},
+    search::{Bindings, Choices, Condition, Datum, Instance, agrees, is_check},
+    shared::Turn,
+    step::{Premise, Prover},
 };
 use crate::{
     check::{Aggregate, Atom, Clause, Expression, Literal},
@@ -47,6 +48,8 @@ struct Walk<'a> {
     aggregates: BTreeSet<(Variable, Vec<Option<Constant>>)>,
     /// The variables that are written once. Any value will do for them.
     unused: BTreeSet<Variable>,
+    /// Those of the atoms that have matched on the way here.
+    vouched: BTreeSet<Variable>,
     choices: usize,
     is_partial: bool,
 }
@@ -132,7 +135,7 @@ impl<'a> Prover<'a> {
         walk: &mut Walk<'a>,
     ) -> Result<bool, OverLimit> {
         let (condition, choices) = loop {
-            let Some((at, choices)) = self.search.next_condition(&instance, None)? else {
+            let Some((at, choices)) = self.next_condition(&instance, walk)? else {
                 for &result in results {
                     if self.search.evaluate(result, &instance.bindings)?.is_none() {
                         self.note(walk, |it| Ok(Some(Premise::FailedTest(it.text(result.span).into(), vec![None]))))?;
@@ -155,16 +158,25 @@ impl<'a> Prover<'a> {
                     instance.knows(it) || it.variable().is_some_and(|variable| walk.unused.contains(&variable))
                 };
                 let is_open = !atom.arguments.iter().flatten().all(is_settled);
+                let (known, vouched) = (self.search.known(atom, &instance.bindings)?, walk.vouched.clone());
+                atom.arguments
+                    .iter()
+                    .flatten()
+                    .filter_map(Expression::variable)
+                    .for_each(|it| _ = walk.vouched.insert(it));
                 for number in matches {
                     if fits && !is_open || !walk.take_choice() {
                         break;
                     }
                     let mut extended = instance.clone();
-                    if self.search.take_row(atom, number, None, &mut extended)? {
+                    if agrees(self.search.extensions[atom.relation.0].rows.row(number), &known)
+                        && self.search.take_row(atom, number, None, &mut extended)?
+                    {
                         fits = true;
                         holds |= self.walk(extended, results, walk)?;
                     }
                 }
+                walk.vouched = vouched;
                 if fits && is_open && self.rules.program.relations[atom.relation.0].name != clock::NAME {
                     self.note(walk, |it| it.obstacle(&condition, &instance))?;
                 }
@@ -193,12 +205,28 @@ impl<'a> Prover<'a> {
         Ok(holds)
     }
 
+    fn next_condition(
+        &mut self,
+        instance: &Instance<'a>,
+        walk: &Walk,
+    ) -> Result<Option<(usize, Choices<'a>)>, OverLimit> {
+        for turn in Turn::ALL {
+            let may_take = |condition: &Condition| Turn::of(condition, &self.shared, &walk.vouched) <= turn;
+            if let Some(next) = self.search.next_condition(instance, None, &may_take)? {
+                return Ok(Some(next));
+            }
+        }
+        Ok(None)
+    }
+
     /// At a dead end, whatever else fails with the same values. To remove one obstacle would not be enough.
     fn note_other_obstacles(&mut self, instance: &Instance<'a>, walk: &mut Walk<'a>) -> Result<(), OverLimit> {
         for condition in &instance.open {
             let fails = match condition {
+                _ if Turn::of(condition, &self.shared, &walk.vouched) != Turn::Own => false,
                 Condition::Literal(Literal::Present(atom)) => {
-                    self.search.matches(atom, instance, None)?.remaining() == 0
+                    let known = self.search.known(atom, &instance.bindings)?;
+                    self.search.rows_matching(atom.relation, &known, 1)?.is_empty()
                 }
                 _ => is_check(condition, instance) && !self.search.check(condition.clone(), &mut instance.clone())?,
             };
@@ -278,7 +306,7 @@ impl<'a> Prover<'a> {
                         Premise::FailedTest(self.text(atom.span).into(), pattern.1)
                     }
                     Literal::Present(_) => Premise::Lacking(pattern),
-                    _ => self.blocking_row(atom, pattern)?,
+                    _ => Premise::BlockedBy(pattern.0, self.blocking_row(atom, bindings)?),
                 }));
             }
         };
@@ -286,11 +314,10 @@ impl<'a> Prover<'a> {
         Ok(Some(Premise::FailedTest(text, self.copy_all(values.into_iter().chain(wanted.map(Some)))?)))
     }
 
-    fn blocking_row(&mut self, atom: &Atom, (relation, pattern): Pattern<'a>) -> Result<Premise<'a>, OverLimit> {
-        let key = pattern.iter().map(|value| value.as_ref().map(|it| self.search.datum(it.value())).transpose());
-        let key = key.collect::<Result<Vec<_>, _>>()?;
+    fn blocking_row(&mut self, atom: &'a Atom, bindings: &Bindings<'a>) -> Result<Vec<Constant>, OverLimit> {
+        let key = self.search.known(atom, bindings)?;
         let row = self.search.rows_matching(atom.relation, &key, 1)?.pop().expect("a negation fails for a row");
-        Ok(Premise::BlockedBy(relation, row.values().map(|value| self.copy(value)).collect::<Result<_, _>>()?))
+        row.values().map(|value| self.copy(value)).collect()
     }
 
     /// Adds an obstacle, unless that says nothing new. Then its memory is given back.
@@ -312,13 +339,6 @@ impl<'a> Prover<'a> {
             None => self.charges.truncate(charged),
         }
         Ok(())
-    }
-
-    fn copy_all(
-        &mut self,
-        values: impl IntoIterator<Item = Option<Datum<'a>>>,
-    ) -> Result<Vec<Option<Constant>>, OverLimit> {
-        values.into_iter().map(|datum| datum.map(|it| self.copy(it.value())).transpose()).collect()
     }
 
     /// A test in the form that was checked, in which `a > b` is `b < a`, and `!(a < b)` is `b <= a`.

@@ -17,6 +17,7 @@ mod absence;
 mod allowance;
 mod index;
 mod search;
+mod shared;
 mod slice;
 mod step;
 

@@ -173,7 +173,10 @@ impl<'a> Search<'a> {
         visit: &mut Visitor<'_, 'a>,
     ) -> Searched {
         let choices = loop {
-            let Some((at, choices)) = self.next_condition(&instance, recursion)? else { return visit(self, instance) };
+            let Some((at, choices)) = self.next_condition(&instance, recursion, &|_| true)? else {
+                assert!(instance.open.is_empty(), "a checked body is grounded");
+                return visit(self, instance);
+            };
             let condition = instance.open.remove(at);
             match choices {
                 Choices::Check if !self.check(condition, &mut instance)? => return GO_ON,
@@ -209,18 +212,21 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// The place of the condition with the fewest choices, among those whose variables are bound far enough.
+    /// The place of the condition with the fewest choices, among those that it may take and whose variables are bound far enough.
     pub fn next_condition(
         &mut self,
         instance: &Instance<'a>,
         recursion: Option<Recursion>,
+        may_take: &dyn Fn(&Condition) -> bool,
     ) -> Result<Option<(usize, Choices<'a>)>, OverLimit> {
         self.allowance.spend(1 + instance.open.len())?;
-        if let Some(at) = instance.open.iter().position(|condition| is_check(condition, instance)) {
+        if let Some(at) =
+            instance.open.iter().position(|condition| is_check(condition, instance) && may_take(condition))
+        {
             return Ok(Some((at, Choices::Check)));
         }
         let mut best: Option<(usize, usize, Choices)> = None;
-        for (at, condition) in instance.open.iter().enumerate() {
+        for (at, condition) in instance.open.iter().enumerate().filter(|(_, condition)| may_take(condition)) {
             let choices = match condition {
                 Condition::Literal(Literal::Present(atom)) => {
                     Choices::Rows(atom, self.matches(atom, instance, recursion)?)
@@ -249,7 +255,6 @@ impl<'a> Search<'a> {
                 break;
             }
         }
-        assert!(best.is_some() || instance.open.is_empty(), "a checked body is grounded");
         Ok(best.map(|(_, at, choices)| (at, choices)))
     }
 
@@ -288,14 +293,14 @@ impl<'a> Search<'a> {
     }
 
     fn is_absent(&mut self, atom: &'a Atom, bindings: &Bindings<'a>) -> Result<bool, OverLimit> {
-        let mut pattern = Vec::with_capacity(atom.arguments.len());
-        for argument in &atom.arguments {
-            match argument.as_ref().map(|it| self.evaluate(it, bindings)).transpose()? {
-                Some(None) => return Ok(false),
-                datum => pattern.push(datum.flatten()),
-            }
-        }
-        Ok(self.rows_matching(atom.relation, &pattern, 1)?.is_empty())
+        let pattern = self.known(atom, bindings)?;
+        let has_values = pattern.iter().flatten().count() == atom.arguments.iter().flatten().count();
+        Ok(has_values && self.rows_matching(atom.relation, &pattern, 1)?.is_empty())
+    }
+
+    /// The values of those of an atom's arguments that have any.
+    pub fn known(&mut self, atom: &'a Atom, bindings: &Bindings<'a>) -> Result<Vec<Option<Datum<'a>>>, OverLimit> {
+        atom.arguments.iter().map(|it| it.as_ref().map_or(Ok(None), |it| self.evaluate(it, bindings))).collect()
     }
 
     /// Up to so many rows that have these values, where there are any.
@@ -308,16 +313,11 @@ impl<'a> Search<'a> {
         let columns = Vec::from_iter((0..pattern.len()).filter(|&column| pattern[column].is_some()));
         let rows = &mut self.extensions[relation.0].rows;
         let matches = rows.search(&columns, pattern.iter().flatten().map(Datum::value), &mut self.allowance)?;
-        let agrees = |(value, wanted): (Value, &Option<Datum>)| wanted.as_ref().is_none_or(|it| it.value() == value);
-        Ok(matches
-            .map(|number| rows.row(number))
-            .filter(|row| row.values().zip(pattern).all(agrees))
-            .take(most)
-            .collect())
+        Ok(matches.map(|number| rows.row(number)).filter(|row| agrees(*row, pattern)).take(most).collect())
     }
 
     /// The rows that may fit the arguments that are known.
-    pub fn matches(
+    fn matches(
         &mut self,
         atom: &'a Atom,
         instance: &Instance<'a>,
@@ -518,6 +518,11 @@ impl<'a> Search<'a> {
     ) -> Result<Option<Vec<Datum<'a>>>, OverLimit> {
         expressions.into_iter().map(|expression| self.evaluate(expression, bindings)).collect()
     }
+}
+
+/// Whether a row has these values, where there are any.
+pub(super) fn agrees(row: Row, pattern: &[Option<Datum>]) -> bool {
+    row.values().zip(pattern).all(|(value, wanted)| wanted.as_ref().is_none_or(|it| it.value() == value))
 }
 
 /// Whether a condition can be decided now, without a choice.

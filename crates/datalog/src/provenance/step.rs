@@ -3,7 +3,11 @@
 //! Of the instances that the ranks allow, it takes the lowest that it finds. The clauses get a few choices each, and more
 //! only while none has an instance. So a clause that is costly to rule out does not stand in the way of one that holds.
 
-use std::{collections::BTreeMap, ops::ControlFlow, sync::LazyLock};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::ControlFlow,
+    sync::LazyLock,
+};
 
 use cutwater_plan::{Constant, Plan, RankedRows, Relation, RelationId, Tables, Variable};
 use cutwater_rows::{Row, Value};
@@ -118,6 +122,8 @@ pub struct Prover<'a> {
     pub(super) charges: Vec<Charge>,
     /// If it is thorough, how many choices it has for the further ways of an aggregate.
     thoroughness: Option<usize>,
+    /// The relations that the asker shares with others.
+    pub(super) shared: BTreeSet<RelationId>,
 }
 
 impl<'a> Prover<'a> {
@@ -148,13 +154,31 @@ impl<'a> Prover<'a> {
             parsed: Vec::new(),
         };
         let given = program.relations.iter().map(|relation| rows(inputs.get(&relation.name))).collect();
-        Prover { rules, search, clauses, given, lines: BTreeMap::new(), charges: Vec::new(), thoroughness: None }
+        Prover {
+            rules,
+            search,
+            clauses,
+            given,
+            lines: BTreeMap::new(),
+            charges: Vec::new(),
+            thoroughness: None,
+            shared: BTreeSet::new(),
+        }
     }
 
     /// The same, for rows that stand in the way of another. Its steps have all that could take their row away: also
     /// the ways of a `count` or a `sum`, and why an aggregate has no further way, and a subsumed relation no better row.
     pub fn thorough(self, choices: usize) -> Self {
         Prover { thoroughness: Some(choices), ..self }
+    }
+
+    /// The same, for a tenant who may see only what its own rows lead to of the relations that are shared.
+    pub fn guarding(self, is_shared: impl Fn(&str) -> bool) -> Self {
+        let relations = self.rules.program.relations.iter().zip((0..).map(RelationId));
+        Prover {
+            shared: relations.filter(|(relation, _)| is_shared(&relation.name)).map(|(_, id)| id).collect(),
+            ..self
+        }
     }
 
     /// The last step by which a row is derived, if it is. The row must fit the relation's columns.
@@ -276,12 +300,15 @@ impl<'a> Prover<'a> {
 
     /// An atom with the values that its arguments have.
     pub(super) fn pattern(&mut self, atom: &'a Atom, bindings: &Bindings<'a>) -> Result<Pattern<'a>, OverLimit> {
-        let mut row = Vec::with_capacity(atom.arguments.len());
-        for argument in &atom.arguments {
-            let datum = argument.as_ref().map(|it| self.search.evaluate(it, bindings)).transpose()?.flatten();
-            row.push(datum.map(|datum| self.copy(datum.value())).transpose()?);
-        }
-        Ok((&self.rules.program.relations[atom.relation.0].name, row))
+        let known = self.search.known(atom, bindings)?;
+        Ok((&self.rules.program.relations[atom.relation.0].name, self.copy_all(known)?))
+    }
+
+    pub(super) fn copy_all(
+        &mut self,
+        values: impl IntoIterator<Item = Option<Datum<'a>>>,
+    ) -> Result<Vec<Option<Constant>>, OverLimit> {
+        values.into_iter().map(|datum| datum.map(|it| self.copy(it.value())).transpose()).collect()
     }
 
     /// A value for the step.

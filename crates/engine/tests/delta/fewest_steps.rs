@@ -7,8 +7,8 @@ use cutwater_datalog::{
     provenance::{Allowance, Premise, Prover, Rules, Step},
 };
 use cutwater_engine::{Budget, Patience, evaluate_ranked};
-use cutwater_plan::{Constant, RankedRows};
-use cutwater_rows::{ChangesBuilder, Sign, Value};
+use cutwater_plan::{Constant, Plan, RankedRows, Tables};
+use cutwater_rows::{ChangesBuilder, Sign};
 use fastrand::Rng;
 
 const DERIVED: [&str; 2] = ["r", "s"];
@@ -96,20 +96,28 @@ fn saturate(heights: &mut Heights, derive: impl Fn(&Heights) -> Vec<(&'static st
 fn check(text: &str, heights: &Heights, wanted: impl Fn(&[i64]) -> bool) {
     let rules = Rules::of_program(vec![File::new("rules", text)]).unwrap_or_else(|errors| panic!("{errors}"));
     let plan = rules.plan(DERIVED).unwrap();
-    let inputs = Vec::from_iter(plan.inputs().map(|(id, input)| {
-        let mut rows = ChangesBuilder::default();
-        for (_, row) in heights.keys().filter(|(name, _)| *name == input.name) {
-            rows.push_values(Sign::Insert, row.iter().copied().map(Value::Number));
-        }
-        (id, rows.finish())
-    }));
-    let mut tables = evaluate_ranked(&plan, &inputs, Budget::default(), Patience::new(1)).unwrap();
-    tables.extend(inputs.into_iter().map(|(id, rows)| (id, RankedRows { rows, ranks: Vec::new() })));
+    let rows = |input: &str| {
+        let rows = heights.keys().filter(|(name, _)| *name == input);
+        rows.map(|(_, row)| row.iter().copied().map(Constant::Number).collect()).collect()
+    };
+    let tables = tables(&plan, rows);
     let mut prover = Prover::new(&rules, &plan, &tables, Allowance::new(u64::MAX, u64::MAX, || true));
     for ((name, row), &least) in heights.iter().filter(|&((_, row), &least)| least > 0 && wanted(row)) {
         let values = Vec::from_iter(row.iter().copied().map(Constant::Number));
         assert_eq!(height(&mut prover, name, &values), least, "{name}{row:?} in\n{text}{heights:?}");
     }
+}
+
+/// Evaluates a plan over the rows of each input.
+pub fn tables(plan: &Plan, rows_of: impl Fn(&str) -> Vec<Vec<Constant>>) -> Tables {
+    let inputs = Vec::from_iter(plan.inputs().map(|(id, input)| {
+        let mut rows = ChangesBuilder::default();
+        rows_of(&input.name).iter().for_each(|row| rows.push_values(Sign::Insert, row.iter().map(Constant::value)));
+        (id, rows.finish())
+    }));
+    let mut tables = evaluate_ranked(plan, &inputs, Budget::default(), Patience::new(1)).unwrap();
+    tables.extend(inputs.into_iter().map(|(id, rows)| (id, RankedRows { rows, ranks: Vec::new() })));
+    tables
 }
 
 fn height(prover: &mut Prover, relation: &str, row: &[Constant]) -> usize {

@@ -1,5 +1,6 @@
 //! The delta-rule evaluator, as a program's and as a tenant's.
 
+mod absences;
 mod adoption;
 mod budgets;
 mod copies;

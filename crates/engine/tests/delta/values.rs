@@ -127,6 +127,6 @@ fn a_rule_that_negates_or_counts_a_generator_keeps_tenants_apart() {
         let plan = compile(&[File::new("rules.dl", rules)]).unwrap();
         let known = plan.outputs().map(|(output, _)| (output, 0));
         let columns = tenancy::tenant_columns(&plan, known, Prefilters::Preserve).unwrap();
-        assert!(tenancy::first_without_tenant(&plan, &columns).is_none(), "{condition}");
+        assert!(tenancy::first_without_tenant(&plan, &columns, |_| true).is_none(), "{condition}");
     }
 }

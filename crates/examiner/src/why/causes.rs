@@ -42,7 +42,7 @@ pub(super) fn select(mut nodes: Vec<Node>, losses: &BTreeSet<Cut>, limit: usize)
     let ways = best_ways(&nodes);
     let mut causes = Vec::from_iter((0..nodes.len()).filter_map(|at| Some((cause(&nodes[at], losses)?, at))));
     causes.sort_by_cached_key(|&(cause, at)| {
-        let (Way { guesses, depth, .. }, Node { step, fact }) = (ways[at], &nodes[at]);
+        let (Way { guesses, depth, .. }, Node { step, fact, .. }) = (ways[at], &nodes[at]);
         let latest = Reverse(fact.as_ref().and_then(|fact| fact.deleted_at));
         let nulls = step.row.iter().filter(|value| value.is_null()).count();
         (cause, (cause == Cause::DeletedWithTheRow).then_some(latest), guesses, latest, nulls, depth)
@@ -75,7 +75,7 @@ pub(super) fn select(mut nodes: Vec<Node>, losses: &BTreeSet<Cut>, limit: usize)
     renumber(nodes, &Vec::from_iter(first.into_iter().chain(rest.into_iter().filter(|at| !is_first.contains(at)))))
 }
 
-fn cause(Node { step, fact }: &Node, losses: &BTreeSet<Cut>) -> Option<Cause> {
+fn cause(Node { step, fact, .. }: &Node, losses: &BTreeSet<Cut>) -> Option<Cause> {
     Some(match (&step.kind, fact.as_ref().and_then(|fact| fact.deleted_at)) {
         (_, Some(cut)) if losses.contains(&cut) => Cause::DeletedWithTheRow,
         (_, Some(_)) => Cause::Deleted,
@@ -179,7 +179,7 @@ impl Listing<'_> {
                 kind,
                 StepKind::Rule { .. } | StepKind::View { .. } | StepKind::Absent { .. } | StepKind::NoOther { .. }
             );
-            if !is_of_a_relation || kind.source().is_some() || kind.premises().is_empty() {
+            if !is_of_a_relation || !self.nodes[at].can_be_asked || kind.premises().is_empty() {
                 self.open(at);
             }
         }
@@ -200,13 +200,12 @@ fn cut_off(nodes: &mut Vec<Node>, states: &[State]) {
     let at_root = BTreeSet::from_iter(nodes[0].step.kind.premises().iter().copied());
     for (at, &state) in states.iter().enumerate() {
         let mark = nodes.len();
-        let step = &mut nodes[at].step;
+        let Node { step, can_be_asked, .. } = &mut nodes[at];
         if state == State::Closed {
             step.kind = StepKind::Truncated { absent: has_alternatives(step) };
         }
         let is_rule = matches!(step.kind, StepKind::FailedRule { .. });
-        let can_go_on =
-            at != 0 && !(is_rule && at_root.contains(&at)) && step.kind.source().is_none() && !step.relation.is_empty();
+        let can_go_on = at != 0 && !(is_rule && at_root.contains(&at)) && *can_be_asked;
         let Some(premises) = step.kind.premises_mut().filter(|_| state == State::Open) else { continue };
         let before = premises.len();
         premises.retain(|&premise| states[premise] != State::Hidden);
@@ -214,7 +213,7 @@ fn cut_off(nodes: &mut Vec<Node>, states: &[State]) {
         if step.partial && can_go_on {
             premises.push(mark);
             let step = Step { kind: StepKind::Truncated { absent: true }, partial: false, ..step.clone() };
-            nodes.push(Node { step, fact: None });
+            nodes.push(Node { step, fact: None, can_be_asked: true });
         }
     }
 }

@@ -63,6 +63,8 @@ pub(super) struct Node {
     pub step: Step,
     /// The one whose transaction it is to name.
     pub fact: Option<Fact>,
+    /// Whether the asker could go on from here with another question.
+    pub can_be_asked: bool,
 }
 
 /// How large a tree is, or may get.
@@ -81,17 +83,18 @@ pub(super) struct Tree<'n> {
     replaced: BTreeMap<usize, usize>,
     /// Whether it explains an absence. Then so does each negation in it.
     is_of_absence: bool,
+    is_for_a_tenant: bool,
     bytes: usize,
     max: Size,
 }
 
 impl<'n> Tree<'n> {
     /// One for an absence has no `limit`, as it is cut down afterwards.
-    pub fn new(network: &'n Network, limit: Option<usize>, memory: u64) -> Self {
+    pub fn new(network: &'n Network, limit: Option<usize>, memory: u64, is_for_a_tenant: bool) -> Self {
         let max =
             Size { nodes: limit.unwrap_or(SEARCHED_NODES), bytes: MAX_BYTES.min(memory / SHARE_OF_MEMORY) as usize };
         let (nodes, by_row, goals, replaced) = Default::default();
-        Tree { network, nodes, by_row, goals, replaced, is_of_absence: limit.is_none(), bytes: 0, max }
+        Tree { network, nodes, by_row, goals, replaced, is_of_absence: limit.is_none(), is_for_a_tenant, bytes: 0, max }
     }
 
     /// The node of a row that holds, or of a pattern that is lacking. If it is new, that becomes a goal.
@@ -127,8 +130,7 @@ impl<'n> Tree<'n> {
 
     /// A fact that matches the pattern of a source's node has been deleted.
     pub fn add_deleted(&mut self, pattern: usize, (source, relation): (SourceId, usize), row: Vec<Constant>, cut: Cut) {
-        // However full the search has left it, there is as much room again for these.
-        if self.bytes >= 2 * self.max.bytes {
+        if !self.has_reserve() {
             return;
         }
         let fact = self.add_fact(source, relation, row, Some(cut));
@@ -144,8 +146,11 @@ impl<'n> Tree<'n> {
 
     /// The place furthest downstream that has goals, unless the tree is full.
     pub fn next_place(&self) -> Option<Place> {
-        let mut open = self.goals.iter().rev().filter(|(_, goals)| !goals.is_empty());
-        open.next().map(|(&place, _)| place).filter(|_| !self.fills(self.max))
+        let is_due = |place, goal| !self.fills(self.max) || self.is_urgent(place, goal);
+        self.goals
+            .iter()
+            .rfind(|&(&place, goals)| goals.iter().any(|goal| is_due(place, goal)))
+            .map(|(&place, _)| place)
     }
 
     pub fn goals(&self, place: Place) -> impl Iterator<Item = &Goal> {
@@ -161,10 +166,12 @@ impl<'n> Tree<'n> {
 
     /// The oldest goal of a place. Once the room is used, the rest are dropped.
     pub fn next_goal(&mut self, place: Place, room: Size) -> Option<Goal> {
-        if self.fills(room) {
-            self.goals.remove(&place);
+        loop {
+            let goal = self.goals.get_mut(&place)?.pop_front()?;
+            if !self.fills(room) || self.is_urgent(place, &goal) {
+                return Some(goal);
+            }
         }
-        self.goals.get_mut(&place)?.pop_front()
     }
 
     pub fn settle(&mut self, node: usize, kind: StepKind) {
@@ -220,6 +227,22 @@ impl<'n> Tree<'n> {
         premises.for_each(|premise| *premise = last(*premise));
         let order = reachable_from(&nodes, last(0));
         renumber(nodes, &order)
+    }
+
+    /// Whether the asker is a tenant who has this relation in common with others.
+    pub fn is_shared(&self, place: Place, relation: &str) -> bool {
+        let Place::Program(id) = place else { return false };
+        self.is_for_a_tenant && self.network.programs[&id].tenant_column_of(relation).is_none()
+    }
+
+    /// Whether a goal is explained even though the tree is full.
+    fn is_urgent(&self, place: Place, goal: &Goal) -> bool {
+        self.is_shared(place, &goal.relation) && self.has_reserve()
+    }
+
+    /// A full tree has as much room again for what cannot be left to another question.
+    fn has_reserve(&self) -> bool {
+        self.bytes < 2 * self.max.bytes
     }
 
     fn size(&self) -> Size {
@@ -298,10 +321,12 @@ impl<'n> Tree<'n> {
 
     fn push(&mut self, place: Place, relation: &str, row: &Pattern, kind: StepKind) -> usize {
         let program = if let Place::Program(id) = place { Some(self.network.programs[&id].name.clone()) } else { None };
+        let can_be_asked =
+            !matches!(place, Place::Source(_)) && !relation.is_empty() && !self.is_shared(place, relation);
         let (row, relation) = (self.describe(row), relation.to_owned());
         self.bytes += NODE_BYTES + relation.len();
         let step = Step { relation, row, program, kind, partial: false, circular: Vec::new(), meta: None };
-        self.nodes.push(Node { step, fact: None });
+        self.nodes.push(Node { step, fact: None, can_be_asked });
         self.nodes.len() - 1
     }
 

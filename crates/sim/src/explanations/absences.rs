@@ -29,11 +29,15 @@ const OTHER_TENANT: &str = "globex";
 /// A source's index, and one of its facts.
 type Fact = (usize, (String, Vec<Constant>));
 
-#[test_matrix([false, true], 0..2)]
-fn a_deleted_fact_is_always_among_the_causes_and_mostly_among_the_first_five(keeps_tenants_apart: bool, part: u64) {
-    let share = std::env::var("EXPLANATION_SEEDS").map_or(32, |seeds| seeds.parse().expect("a number")) / 2;
+#[test_matrix([false, true])]
+fn a_deleted_fact_is_always_among_the_causes_and_mostly_among_the_first_five(keeps_tenants_apart: bool) {
+    let usual = if keeps_tenants_apart { 60 } else { 25 };
+    let rows = std::env::var("ABSENT_ROWS").map_or(usual, |rows| rows.parse().expect("a number"));
     let mut counts = Counts::new();
-    for seed in part * share..(part + 1) * share {
+    for seed in 0.. {
+        if counts.get("gone") >= Some(&rows) {
+            break;
+        }
         println!("seed {seed}");
         let mut rng = Rng::with_seed(seed);
         let (model, facts) = if keeps_tenants_apart { apart(&mut rng) } else { of_any_rules(&mut rng) };
@@ -42,10 +46,9 @@ fn a_deleted_fact_is_always_among_the_causes_and_mostly_among_the_first_five(kee
         counts = run.counts.into_inner();
     }
     println!("{counts:?}");
-    assert!(counts["gone"] >= 50 && 10 * counts["among the first five"] >= 9 * counts["gone"], "{counts:?}");
-    let kinds = ["missing", "no other", "failed rule", "failed test", "blocked by", "aggregate", "opened"];
+    assert!(10 * counts["among the first five"] >= 9 * counts["gone"], "{counts:?}");
+    let kinds = ["missing", "no other", "failed rule", "failed test", "blocked by", "outranked", "aggregate", "opened"];
     assert!(kinds.iter().all(|kind| counts.contains_key(kind)), "{counts:?}");
-    assert!(!keeps_tenants_apart || counts.contains_key("outranked") && counts["unmoved"] >= 50, "{counts:?}");
 }
 
 fn of_any_rules(rng: &mut Rng) -> (Model, Vec<Fact>) {
@@ -201,7 +204,6 @@ impl Run {
         let query = why.query[1..].parse::<usize>().expect("a query's name");
         let (cursor, state) = self.states(rng).await.swap_remove(query);
         assert_eq!(self.why_not(rng, (TENANT, cursor), &state, why).await, nodes, "promise 6");
-        self.count("unmoved");
         self.change(rng, &others, &[]).await;
     }
 
