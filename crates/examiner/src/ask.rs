@@ -9,6 +9,6 @@ pub(crate) async fn ask(cluster: &Cluster, asker: &str, text: &str) -> Result<Do
     let scope = Scope::of_query(&cluster.network, asker, text)?;
     let scope = if asker == Shard::OPERATOR { scope.with_unlimited_inputs() } else { scope };
     let answer = scope.answer();
-    let rows = scope.evaluate(cluster, &[&answer.name], &[]).await?.rows(&answer.name);
+    let rows = scope.evaluate(cluster, &[&answer.name]).await?.rows(&answer.name);
     Ok(Document::of_rows(cluster, &Vec::from_iter(scope.sources(&cluster.network)), &answer.columns, &rows))
 }

@@ -35,6 +35,13 @@ pub(crate) struct Scope<'n> {
     pub search_work: u64,
 }
 
+/// The part of a scope that a question needs.
+pub(crate) struct Slice<'s> {
+    scope: &'s Scope<'s>,
+    plan: Plan,
+    restrictions: Vec<Restriction<'s>>,
+}
+
 /// What a scope holds at the cut.
 pub(crate) struct Evaluated {
     pub plan: Plan,
@@ -121,40 +128,16 @@ impl<'n> Scope<'n> {
         find_relation(self.rules.relations(), name, owner).map(|(_, relation)| relation)
     }
 
-    /// Loads what these relations depend on, less what the restrictions leave out, and evaluates them.
-    pub async fn evaluate(
-        &self,
-        cluster: &Cluster,
-        relations: &[&str],
-        restrictions: &[Restriction<'_>],
-    ) -> Result<Evaluated, Failure> {
+    /// Loads what these relations depend on, and evaluates them.
+    pub async fn evaluate(&self, cluster: &Cluster, relations: &[&str]) -> Result<Evaluated, Failure> {
+        self.slice(relations, Vec::new())?.load_and_evaluate(cluster).await
+    }
+
+    /// What these relations depend on, less what the restrictions leave out.
+    pub fn slice<'s>(&'s self, relations: &[&str], restrictions: Vec<Restriction<'s>>) -> Result<Slice<'s>, Failure> {
         let plan = self.rules.plan(relations.iter().copied());
         let plan = plan.map_err(|errors| Failure::TooLarge(errors.0[0].message.clone()))?;
-        let on = |name: &str| Vec::from_iter(restrictions.iter().filter(|it| it.input == name));
-        let wanted = |name: &str| Vec::from_iter(self.inputs[name].iter().map(|&all| narrow(all, &on(name))));
-        tracing::debug!(?relations, "loading");
-        let all = Vec::from_iter(plan.inputs().flat_map(|(_, input)| wanted(&input.name)));
-        let loaded = cluster.load_within(all, self.budget.bytes.saturating_add(self.input_bytes)).await;
-        let loaded = loaded.ok_or_else(|| self.failure(OverBudget::Bytes(self.budget.bytes)))?;
-        tracing::debug!(bytes = loaded.values().map(Changes::size).sum::<usize>(), "evaluating");
-        let (mut origins, mut inputs) = (BTreeMap::new(), Vec::new());
-        for (id, Relation { name, columns, .. }) in plan.inputs() {
-            let restricted = |wanted: &Wanted| (wanted.output, restrict(&loaded[wanted], &on(name)));
-            let from = Vec::from_iter(wanted(name).iter().map(restricted));
-            inputs.push((id, union(from.iter().map(|(_, rows)| rows), columns.len())));
-            origins.insert(name.clone(), from);
-        }
-        drop(loaded);
-        let size = |rows: &Changes| (INPUT_COPIES * rows.size() + INPUT_ROW_BYTES * rows.len()) as u64;
-        let for_inputs = inputs.iter().map(|(_, rows)| size(rows)).sum::<u64>().min(self.input_bytes);
-        let held = inputs.iter().map(|(_, rows)| rows.size() as u64).sum();
-        let budget = Budget { bytes: self.budget.bytes.saturating_add(for_inputs).saturating_sub(held), ..self.budget };
-        let mut tables =
-            evaluate_ranked(&plan, &inputs, budget, cluster.patience.clone()).map_err(|limit| self.failure(limit))?;
-        let bytes = tables.values().map(|table| table.rows.size() + size_of_val(&table.ranks[..])).sum::<usize>();
-        tracing::debug!(bytes, "evaluated");
-        tables.extend(inputs.into_iter().map(|(id, rows)| (id, RankedRows { rows, ranks: Vec::new() })));
-        Ok(Evaluated { plan, tables, room: budget.bytes.saturating_sub(bytes as u64), origins })
+        Ok(Slice { scope: self, plan, restrictions })
     }
 
     pub fn failure(&self, exceeded: OverBudget) -> Failure {
@@ -171,6 +154,54 @@ impl<'n> Scope<'n> {
             other => return Failure::TooLarge(other.to_string()),
         };
         Failure::OverQuota(QuotaExceeded { quota, limit })
+    }
+}
+
+impl<'s> Slice<'s> {
+    /// The rows that it needs.
+    pub fn wanted(&self) -> Vec<Wanted<'s>> {
+        self.plan.inputs().flat_map(|(_, input)| self.wanted_for(&input.name)).collect()
+    }
+
+    pub async fn load_and_evaluate(self, cluster: &Cluster) -> Result<Evaluated, Failure> {
+        let Scope { budget, input_bytes, .. } = self.scope;
+        tracing::debug!("loading");
+        let loaded = cluster.load_within(self.wanted(), budget.bytes.saturating_add(*input_bytes)).await;
+        let loaded = loaded.ok_or_else(|| self.scope.failure(OverBudget::Bytes(budget.bytes)))?;
+        self.evaluate(cluster, loaded)
+    }
+
+    fn restrictions_of(&self, input: &str) -> Vec<&Restriction<'s>> {
+        self.restrictions.iter().filter(|it| it.input == input).collect()
+    }
+
+    fn wanted_for(&self, input: &str) -> Vec<Wanted<'s>> {
+        self.scope.inputs[input].iter().map(|&all| narrow(all, &self.restrictions_of(input))).collect()
+    }
+
+    /// `loaded` has the rows that it needs, and perhaps others.
+    pub fn evaluate(self, cluster: &Cluster, loaded: BTreeMap<Wanted<'s>, Changes>) -> Result<Evaluated, Failure> {
+        tracing::debug!(bytes = loaded.values().map(Changes::size).sum::<usize>(), "evaluating");
+        let (mut origins, mut inputs) = (BTreeMap::new(), Vec::new());
+        for (id, Relation { name, columns, .. }) in self.plan.inputs() {
+            let restricted = |wanted: &Wanted| (wanted.output, restrict(&loaded[wanted], &self.restrictions_of(name)));
+            let from = Vec::from_iter(self.wanted_for(name).iter().map(restricted));
+            inputs.push((id, union(from.iter().map(|(_, rows)| rows), columns.len())));
+            origins.insert(name.clone(), from);
+        }
+        drop(loaded);
+        let Slice { scope, plan, .. } = self;
+        let size = |rows: &Changes| (INPUT_COPIES * rows.size() + INPUT_ROW_BYTES * rows.len()) as u64;
+        let for_inputs = inputs.iter().map(|(_, rows)| size(rows)).sum::<u64>().min(scope.input_bytes);
+        let held = inputs.iter().map(|(_, rows)| rows.size() as u64).sum();
+        let budget =
+            Budget { bytes: scope.budget.bytes.saturating_add(for_inputs).saturating_sub(held), ..scope.budget };
+        let mut tables =
+            evaluate_ranked(&plan, &inputs, budget, cluster.patience.clone()).map_err(|limit| scope.failure(limit))?;
+        let bytes = tables.values().map(|table| table.rows.size() + size_of_val(&table.ranks[..])).sum::<usize>();
+        tracing::debug!(bytes, "evaluated");
+        tables.extend(inputs.into_iter().map(|(id, rows)| (id, RankedRows { rows, ranks: Vec::new() })));
+        Ok(Evaluated { plan, tables, room: budget.bytes.saturating_sub(bytes as u64), origins })
     }
 }
 

@@ -28,7 +28,7 @@ pub(crate) async fn show(cluster: &Cluster, node: &str, name: &str) -> Result<Do
     let output = program.plan.outputs().find(|(_, output)| output.name == name).map(|(relation, _)| relation.0);
     let rows = match output {
         Some(relation) => published(cluster, Output { publisher: Publisher::Program(id), relation }).await,
-        None => scope.evaluate(cluster, &[name], &[]).await?.rows(name),
+        None => scope.evaluate(cluster, &[name]).await?.rows(name),
     };
     Ok(Document::of_rows(cluster, &program.sources, &declared.columns, &rows))
 }

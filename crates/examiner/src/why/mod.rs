@@ -2,7 +2,7 @@
 //!
 //! The query is evaluated first, and the row is explained down to rows of views. Each of those comes from a source or a
 //! program, where it is explained in the same way. Programs are taken downstream first, so each is evaluated once, for all the
-//! rows that are wanted of it, and only one is in memory at a time. Last, the sources' logs tell who wrote each fact.
+//! rows that are wanted of it, and only one at a time. Those that do not read each other load their inputs together. Last, the sources' logs tell who wrote each fact.
 //!
 //! Why a row is absent takes two more passes: `deletions` finds the facts that were there, and `causes` ranks all that was found.
 //!
@@ -38,7 +38,7 @@ use self::{
     tree::{Goal, Place, Tree},
 };
 use crate::{
-    scope::{Evaluated, Scope, check_row, is_wider, program_named},
+    scope::{Evaluated, Scope, Slice, check_row, is_wider, program_named},
     task::{Cluster, Wanted},
 };
 
@@ -46,6 +46,9 @@ use crate::{
 /// going on from a mark gets further.
 const CHOICES: usize = 20_000;
 const CHOICES_AT_ROOT: usize = 1_000_000;
+/// The most that programs load together, and that as a share of the asker's memory. Beyond it, each loads by itself.
+const BYTES_TOGETHER: u64 = 256 << 20;
+const SHARE_TOGETHER: u64 = 4;
 
 pub(crate) async fn why(cluster: &Cluster, question: Why, asker: &str) -> Result<Vec<u8>, Failure> {
     let Why { tenant, query, program, relation, mut row, is_absent, explained, limit } = question;
@@ -76,19 +79,21 @@ pub(crate) async fn why(cluster: &Cluster, question: Why, asker: &str) -> Result
         None => scope.answer(),
     };
     check_row(root, &row)?;
+    let root = root.name.clone();
 
     let memory = if viewer.is_none() { u64::MAX } else { scope.memory() };
     // Only a continuation may ask why there is no other row, or begin with a row that the relation no longer has.
     let may_have_rows = relation.is_some() && row.contains(&None);
     let tree = Tree::new(network, (!is_absent).then_some(limit), memory, viewer.is_some());
-    let mut explainer = Explainer { cluster, tree, viewer, is_absent, may_have_rows, lacks: Vec::new() };
-    explainer.tree.want(place, &root.name, row, is_absent);
-    explainer.explain(place, &scope).await?;
+    let mut explainer = Explainer { cluster, tree, viewer, is_absent, may_have_rows, memory, lacks: Vec::new() };
+    explainer.tree.want(place, &root, row, is_absent);
+    explainer.explain(&[(place, scope)]).await?;
     if relation.is_none() && explainer.tree.begins_with_subsumed() {
-        return Err(not_there(cluster, &root.name));
+        return Err(not_there(cluster, &root));
     }
-    while let Some(place @ Place::Program(id)) = explainer.tree.next_place() {
-        explainer.explain(place, &Scope::of_program(network, id, asker)?).await?;
+    while let programs @ [_, ..] = &explainer.tree.next_programs()[..] {
+        let scope = |&id: &ProgramId| Ok((Place::Program(id), Scope::of_program(network, id, asker)?));
+        explainer.explain(&programs.iter().map(scope).collect::<Result<Vec<_>, _>>()?).await?;
     }
     let Explainer { mut tree, viewer, lacks, .. } = explainer;
     let losses = deletions::find(cluster, &lacks, &mut tree, memory).await;
@@ -166,20 +171,40 @@ struct Explainer<'c> {
     /// Whether the question is why a row is absent, and whether its pattern may match any.
     is_absent: bool,
     may_have_rows: bool,
+    /// The asker's.
+    memory: u64,
     lacks: Vec<Lack>,
 }
 
 impl Explainer<'_> {
-    /// Explains all the rows that are wanted of a query or a program, down to its inputs.
-    async fn explain(&mut self, place: Place, scope: &Scope<'_>) -> Result<(), Failure> {
-        let relations = Vec::from_iter(BTreeSet::from_iter(self.tree.goals(place).map(|goal| &*goal.relation)));
-        let goals = Vec::from_iter(self.tree.goals(place).map(|goal| (&*goal.relation, &*goal.row)));
-        let evaluated = scope.evaluate(self.cluster, &relations, &scope.rules.restrictions(&goals)).await?;
-        for (input, goals) in self.prove(place, scope, &evaluated)? {
+    /// Explains all the rows that are wanted of a query or of some programs, down to their inputs.
+    async fn explain(&mut self, scopes: &[(Place, Scope<'_>)]) -> Result<(), Failure> {
+        let goals = Vec::from_iter(scopes.iter().map(|&(place, _)| Vec::from_iter(self.tree.goals(place).cloned())));
+        let mut slices = Vec::new();
+        for ((_, scope), goals) in scopes.iter().zip(&goals) {
+            let relations = Vec::from_iter(BTreeSet::from_iter(goals.iter().map(|goal| &*goal.relation)));
+            let goals = Vec::from_iter(goals.iter().map(|goal| (&*goal.relation, &*goal.row)));
+            slices.push(scope.slice(&relations, scope.rules.restrictions(&goals))?);
+        }
+        let (wanted, bytes) =
+            (Vec::from_iter(slices.iter().flat_map(Slice::wanted)), BYTES_TOGETHER.min(self.memory / SHARE_TOGETHER));
+        let together = if slices.len() > 1 { self.cluster.load_within(wanted, bytes).await } else { None };
+        for ((place, scope), slice) in scopes.iter().zip(slices) {
+            let evaluated = match &together {
+                Some(loaded) => slice.evaluate(self.cluster, loaded.clone())?,
+                None => slice.load_and_evaluate(self.cluster).await?,
+            };
+            self.explain_in(*place, scope, &evaluated)?;
+        }
+        Ok(())
+    }
+
+    fn explain_in(&mut self, place: Place, scope: &Scope, evaluated: &Evaluated) -> Result<(), Failure> {
+        for (input, goals) in self.prove(place, scope, evaluated)? {
             let is_named = |view: &&View| view.name == input;
             let is_open = place != Place::Query || self.viewer.as_ref().is_none_or(|it| it.views.iter().any(is_named));
             let (absent, present): (Vec<_>, Vec<_>) = goals.into_iter().partition(|goal| goal.is_absent);
-            for (goal, (origin, row)) in present.iter().zip(origins(&evaluated, &input, &present)) {
+            for (goal, (origin, row)) in present.iter().zip(origins(evaluated, &input, &present)) {
                 let origin = is_open.then(|| self.want_output(origin, row));
                 self.tree.settle_input(place, goal, origin);
             }

@@ -3,7 +3,7 @@
 //! A row has one node however many steps use it, and so has a pattern that is lacking. That node is `truncated` until it is
 //! explained, so an explanation is true wherever it stops.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use cutwater_api::{Step, StepKind};
 use cutwater_datalog::provenance::{Absence, Aggregation, Derivation, Premise, Quote, escaped_bytes};
@@ -46,6 +46,7 @@ impl From<Publisher> for Place {
 }
 
 /// A row that is to be explained, or a pattern that no row matches, or no further one.
+#[derive(Clone)]
 pub(super) struct Goal {
     node: usize,
     pub relation: String,
@@ -144,13 +145,19 @@ impl<'n> Tree<'n> {
         }
     }
 
-    /// The place furthest downstream that has goals, unless the tree is full.
-    pub fn next_place(&self) -> Option<Place> {
-        let is_due = |place, goal| !self.fills(self.max) || self.is_urgent(place, goal);
-        self.goals
-            .iter()
-            .rfind(|&(&place, goals)| goals.iter().any(|goal| is_due(place, goal)))
-            .map(|(&place, _)| place)
+    /// The programs that have goals, and from which no other that has any is downstream. There are none once the tree is full.
+    pub fn next_programs(&self) -> Vec<ProgramId> {
+        let (mut next, mut upstream) = (Vec::new(), BTreeSet::new());
+        for (&id, program) in self.network.programs.iter().rev() {
+            let (place, is_upstream) = (Place::Program(id), upstream.contains(&Publisher::Program(id)));
+            let is_due = |goal| !self.fills(self.max) || self.is_urgent(place, goal);
+            let has_goals = self.goals.get(&place).is_some_and(|goals| goals.iter().any(is_due));
+            if has_goals || is_upstream {
+                upstream.extend(program.inputs.iter().flat_map(|(_, from)| from).map(|output| output.publisher));
+            }
+            next.extend((has_goals && !is_upstream).then_some(id));
+        }
+        next
     }
 
     pub fn goals(&self, place: Place) -> impl Iterator<Item = &Goal> {
@@ -300,7 +307,7 @@ impl<'n> Tree<'n> {
             }
             Premise::FailedRule(rule, obstacles, is_partial) => {
                 let (mut obstacles, mut premises) = (obstacles.into_iter(), Vec::new());
-                while let Some(obstacle) = obstacles.next() {
+                for obstacle in obstacles.by_ref() {
                     premises.push(self.add_premise(place, head, obstacle));
                     if self.fills(self.max) {
                         break;
