@@ -1,6 +1,6 @@
 //! Changes one fact under random rules. Following the explanation of any row that goes must lead to that fact.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use cutwater_datalog::{
     provenance::{Allowance, Pattern, Premise, Prover, Rules, Step},
@@ -11,6 +11,11 @@ use cutwater_plan::Constant;
 use fastrand::Rng;
 
 use crate::fewest_steps::tables;
+
+/// A rule such as `r(x) :- r(cat(x, x))` asks for ever more patterns, and ever longer ones.
+const MAX_STEPS: usize = 5000;
+const MAX_BYTES: u64 = 16 << 20;
+const MAX_SYMBOL: usize = 1000;
 
 #[test]
 fn the_fact_whose_change_took_a_row_away_is_always_reached() {
@@ -30,7 +35,7 @@ fn the_fact_whose_change_took_a_row_away_is_always_reached() {
             let tables = tables(&plan, |name| Vec::from_iter(facts.get(name).into_iter().flatten().cloned()));
             let gone = before.iter().flat_map(|(name, rows)| rows.difference(&after[name]).map(move |row| (name, row)));
             for (relation, row) in rng.choose_multiple(gone, 3) {
-                let allowance = Allowance::new(u64::MAX, u64::MAX, || true);
+                let allowance = Allowance::new(u64::MAX, MAX_BYTES, || true);
                 let mut prover = Prover::new(&rules, &plan, &tables, allowance).thorough(usize::MAX);
                 let root = Premise::Lacking((relation, row.iter().cloned().map(Some).collect()));
                 let is_it = |((name, pattern), is_absent): &(Pattern, bool)| {
@@ -53,12 +58,17 @@ fn the_fact_whose_change_took_a_row_away_is_always_reached() {
 
 /// The rows and patterns of inputs to which an explanation leads, each with whether it is lacking. All else that it says must hold in `state`.
 fn inputs_reached<'a>(prover: &mut Prover<'a>, state: &Database, root: Premise<'a>) -> Vec<(Pattern<'a>, bool)> {
-    let (mut open, mut seen, mut reached) = (vec![root], BTreeSet::new(), Vec::new());
-    while let Some(premise) = open.pop() {
+    let (mut open, mut seen, mut reached) = (VecDeque::from([root]), BTreeSet::new(), Vec::new());
+    while let Some(premise) = open.pop_front().filter(|_| seen.len() < MAX_STEPS) {
         if !seen.insert(premise.clone()) {
             continue;
         }
         match premise {
+            Premise::Lacking((_, pattern))
+                if pattern
+                    .iter()
+                    .flatten()
+                    .any(|it| matches!(it, Constant::Symbol(text) if text.len() > MAX_SYMBOL)) => {}
             Premise::Absent((relation, pattern)) | Premise::Lacking((relation, pattern)) => {
                 let absence = prover.absence(relation, &pattern, usize::MAX).unwrap();
                 assert_eq!(absence.has_rows, state[relation].iter().any(|row| matches(&pattern, row)));
@@ -67,7 +77,7 @@ fn inputs_reached<'a>(prover: &mut Prover<'a>, state: &Database, root: Premise<'
             }
             Premise::BlockedBy(relation, row) | Premise::Subsumed(relation, row, _) => {
                 assert!(state[relation].contains(&row));
-                open.push(Premise::Present(relation, row));
+                open.push_back(Premise::Present(relation, row));
             }
             Premise::Present(relation, row) => match prover.step(relation, &row).unwrap().expect("a row that holds") {
                 Step::Given => reached.push(((relation, row.into_iter().map(Some).collect()), false)),
