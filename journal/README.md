@@ -141,7 +141,9 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 ## Limits
 
 - [One rule for limits: what was given up, and every test that went with it](one-rule-for-limits.md)
-- [What may end a query](evaluator-quotas.md)
+- [One verdict for a costly cut: why it was not built](one-verdict-for-a-costly-cut.md)
+- [A query that fails has a gap](a-query-has-a-gap.md)
+- [What may end a query](evaluator-quotas.md) (partly replaced)
 - [What a budget counts, and who fails](query-budgets.md) (partly replaced)
 - [Whether two copies charge a query the same](work-at-two-copies.md)
 - [A tenant's requests are paced, and not counted](pacing-tenants.md)

@@ -1,5 +1,7 @@
 # What may end a query
 
+> **Partly replaced.** [A query that fails now has a gap](a-query-has-a-gap.md), and blame is no longer exact.
+
 ## The problem
 Restarting the spare evaluator ended a healthy query at both copies (`tests/hunt/repro_replay_gives_up.py`). A tenant that lost ground
 for three stretches of work lost its busiest query, and ground was measured against the registry's cut. In a replay the registry races

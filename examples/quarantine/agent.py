@@ -93,7 +93,8 @@ def run(client: Client, db: sqlite3.Connection) -> None:
         except Unavailable as error:
             print(f"still trying: {error}", file=sys.stderr)
         except Refused as refusal:
-            if refusal.code in PASSING_QUOTAS:
+            # A query that is beyond a quota comes back once it fits.
+            if refusal.code in PASSING_QUOTAS or refusal.code == "query_failed":
                 print(f"still trying: {refusal}", file=sys.stderr)
                 time.sleep(1)
             elif refusal.code == "cursor_gone" and stored_cursor(db) != doubted:

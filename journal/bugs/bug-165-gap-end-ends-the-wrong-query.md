@@ -1,5 +1,7 @@
 # Bug 165: the end of a gap ended a query that had not grown
 
+> **Partly replaced.** [A query that fails now has a gap](../a-query-has-a-gap.md), and blame is no longer exact.
+
 **How it showed.** Under `rows = 1000`, a query of 600 rows waited for a failed program, while another grew from 100 rows to 700. When the program was mended, the first was ended.
 
 **Found by.** A tester of the fixes of queries.

@@ -1,5 +1,7 @@
 # Bug 232: what a public view gained was nobody's growth, so a bystander was ended
 
+> **Partly replaced.** [A query that fails now has a gap](../a-query-has-a-gap.md), and blame is no longer exact.
+
 **How it showed.** Under `memory = "2MiB"`, one cut added 41,000 rows to the public key that one query read, and 8,000 rows to a small query. The small one was ended, and the reader lived.
 
 **Found by.** A tester of the core.

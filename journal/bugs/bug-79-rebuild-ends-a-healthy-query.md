@@ -1,5 +1,7 @@
 # Bug 79: a rebuild ended a healthy query
 
+> **Partly replaced.** [A query that fails now has a gap](../a-query-has-a-gap.md), and blame is no longer exact.
+
 **Found by.** The review of 0.2.0.
 
 **How it showed.** Killing the standby evaluator ended a query at both copies. So did a periodic trial rebuild, with no fault at all.

@@ -137,6 +137,9 @@ pub struct Problem {
     /// The quota or other limit that was reached, if that is the reason.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<String>,
+    /// With `query_failed`: the query comes back by itself once it fits, and a watch can then resume.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub temporary: bool,
     /// With `token_expired`, for a revoked token that has the claim `cutwater_generation`: what a new one must have there.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub generation: Option<u64>,
@@ -193,17 +196,21 @@ pub struct StreamError {
     /// The quota or other limit that was reached, if that is the reason.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<String>,
+    /// With `query_failed`: the query comes back by itself once it fits, and a watch can then resume.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub temporary: bool,
 }
 
 /// The error came within a response whose status was 200.
 impl From<StreamError> for Problem {
-    fn from(StreamError { code, detail, limit }: StreamError) -> Self {
+    fn from(StreamError { code, detail, limit, temporary }: StreamError) -> Self {
         Problem {
             title: "OK".to_owned(),
             status: 200,
             code,
             detail,
             limit,
+            temporary,
             generation: None,
             line: None,
             column: None,

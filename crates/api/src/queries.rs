@@ -180,6 +180,11 @@ pub struct Waiting {
 }
 
 impl Waiting {
+    /// That of a subscription, one of whose queries has had no answer since a cut.
+    pub fn for_query(since_cut: u64, detail: String) -> Waiting {
+        Waiting { code: "query_failed".to_owned(), detail, since_cut, after: None, cursor: None, rows: None }
+    }
+
     /// That of a gap which began at a cut.
     pub fn for_program(since_cut: u64) -> Waiting {
         let detail = "a program cannot evaluate the facts that these queries depend on; the stream goes on once it can";

@@ -212,7 +212,7 @@ impl<'a> Watched<'a> {
     }
 
     fn text(&self, logs: &Replayer) -> Result<Option<String>> {
-        match Replayed(logs).query(self.tenant, self.name).filter(|query| query.known.failure.is_none()) {
+        match Replayed(logs).query(self.tenant, self.name).filter(|query| query.known.present_failure().is_none()) {
             Some(query) if query.known.has_parameters => Err(explain(Failure::HasParameters(query.name), logs)),
             query => Ok(query.map(|query| query.text)),
         }

@@ -424,7 +424,7 @@ pub(crate) fn named(follows: &Positions, if_positions: &Positions) -> Positions 
 }
 
 fn conflict(detail: String) -> Error {
-    let problem = StreamError { code: ErrorCode::SeqConflict, detail, limit: None }.into();
+    let problem = StreamError { code: ErrorCode::SeqConflict, detail, limit: None, temporary: false }.into();
     Error::Refused(Box::new(Problem { title: "Conflict".into(), status: 409, ..problem }))
 }
 

@@ -144,7 +144,8 @@ mod tests {
 
     #[test]
     fn a_number_with_two_meanings_has_both_until_it_is_refused_or_all_clients_are_dropped() {
-        let problem = StreamError { code: ErrorCode::PositionGone, detail: String::new(), limit: None };
+        let problem =
+            StreamError { code: ErrorCode::PositionGone, detail: String::new(), limit: None, temporary: false };
         let sightings = open(&[5]);
         sightings.note("9,a:5:7", 1);
         sightings.note("8,a:5:6", 1);

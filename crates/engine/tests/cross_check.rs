@@ -137,7 +137,9 @@ fn a_tenants_queries_agree_with_the_reference() {
                 let Outcome::Changed(lists) = outcome else {
                     let error = reference_of_query(&story.case, &derived[query as usize].name).error(expected, None);
                     assert_eq!(Some(outcome), error.map(OverBudget::Rule).map(Outcome::Failed));
-                    answers.remove(&query).expect("a registered query");
+                    let (lost, mut last) = (tenant.take_lost_answer(QueryId(query)), Rows::new());
+                    (!lost.is_empty()).then(|| apply(&lost, &mut last));
+                    assert_eq!(Some(last), answers.remove(&query), "the answer before the failure");
                     continue;
                 };
                 let changes = lists.iter().flat_map(Changes::iter).collect();

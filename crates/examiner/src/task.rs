@@ -229,7 +229,11 @@ impl Cluster {
     /// Whether a query has yet to fail at the cut.
     pub fn is_live(&self, query: &log::Query) -> bool {
         let is_later = |(position, last)| self.at.is_chosen && self.at.registry < position && self.at.cut <= last;
-        query.failure.is_none() || query.ended.is_some_and(is_later)
+        let is_in_gap = match query.verdict {
+            Some((_, log::Verdict::Gap { first, .. })) => !self.at.is_chosen || first <= Some(self.at.cut),
+            _ => false,
+        };
+        !is_in_gap && (query.failure.is_none() || query.ended.is_some_and(is_later))
     }
 
     /// The cut, with the positions of these sources.

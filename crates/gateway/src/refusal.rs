@@ -13,13 +13,15 @@ pub struct Refusal {
     pub detail: String,
     /// The quota or other limit that was reached, if that is the reason.
     pub limit: Option<&'static str>,
+    /// Whether a query has failed only until it fits again.
+    pub temporary: bool,
     /// The subject's generation, if the token names an earlier one.
     pub generation: Option<u64>,
 }
 
 impl Refusal {
     pub(crate) fn new(code: ErrorCode, detail: impl Into<String>) -> Refusal {
-        Refusal { code, detail: detail.into(), limit: None, generation: None }
+        Refusal { code, detail: detail.into(), limit: None, temporary: false, generation: None }
     }
 
     /// A refusal at one of the limits in docs/limits.md, which the metrics count by this name.
@@ -29,8 +31,8 @@ impl Refusal {
 }
 
 impl From<&Refusal> for StreamError {
-    fn from(Refusal { code, detail, limit, .. }: &Refusal) -> Self {
-        StreamError { code: *code, detail: detail.clone(), limit: limit.map(str::to_owned) }
+    fn from(Refusal { code, detail, limit, temporary, .. }: &Refusal) -> Self {
+        StreamError { code: *code, detail: detail.clone(), limit: limit.map(str::to_owned), temporary: *temporary }
     }
 }
 

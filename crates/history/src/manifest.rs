@@ -52,6 +52,9 @@ pub struct Kept {
     pub queries: Vec<KeptQuery>,
     /// The gaps of each query that has any, and its last answer if it is suspended.
     pub gaps: BTreeMap<QueryId, (StreamGaps, Option<Arc<Changes>>)>,
+    /// For each query that is suspended for a verdict, the first cut of that gap.
+    #[serde(default)]
+    pub verdicts: BTreeMap<QueryId, Cut>,
     /// For each query that has failed before the cut, the last at which it has an answer, and why.
     pub failures: BTreeMap<QueryId, (Cut, String)>,
     /// The tenants' column in each answer of the operator's that has one. A query that has failed is not compiled again.

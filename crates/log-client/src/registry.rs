@@ -72,6 +72,10 @@ pub enum QueryAttribute<'a> {
     Failed(&'a str),
     /// The same, but subscriptions need its diffs up to this cut, or up to the one before the row's if that is earlier.
     FailedAfter(Cut, &'a str),
+    /// Its last verdict, which has this number, has begun a gap: at this cut unless it has had no answer, and for this reason.
+    Gap(u64, Option<Cut>, &'a str),
+    /// Its last verdict, which has this number, has ended a gap after a trial of so much work.
+    Fits(u64, u64),
     /// It has been deleted, and is evaluated only so that subscriptions can be replayed.
     Deleted,
     /// Its answer at an acknowledged cut has been saved whole, and has so many bytes.
@@ -114,6 +118,10 @@ impl<'a> RegistryRow<'a> {
             // Some share a relation, so that a reader asks for the same relations in every format.
             FAILED if row.values().count() == 2 => QueryAttribute::Deleted,
             FAILED if row.values().count() == 4 => QueryAttribute::FailedAfter(Cut(columns.number()), columns.text()),
+            FAILED if row.values().count() == 5 => match (columns.number(), columns.number(), columns.text()) {
+                (number, work, _) if number % 2 == 0 => QueryAttribute::Fits(number, work),
+                (number, after, reason) => QueryAttribute::Gap(number, after.checked_sub(1).map(Cut), reason),
+            },
             FAILED if matches!(row.values().last(), Some(Value::Number(_))) => QueryAttribute::Work(columns.number()),
             FAILED => QueryAttribute::Failed(columns.text()),
             SAVED => match (Cut(columns.number()), row.values().count() - 3) {
@@ -143,6 +151,10 @@ impl<'a> RegistryRow<'a> {
             QueryAttribute::Acked(epoch, cut) => (ACKED, &[number(epoch.began), number(epoch.nonce), number(cut.0)]),
             QueryAttribute::Failed(reason) => (FAILED, &[reason.into()]),
             QueryAttribute::FailedAfter(last, reason) => (FAILED, &[number(last.0), reason.into()]),
+            QueryAttribute::Gap(of, first, reason) => {
+                (FAILED, &[number(of), number(first.map_or(0, |first| first.next().0)), reason.into()])
+            }
+            QueryAttribute::Fits(of, work) => (FAILED, &[number(of), number(work), "".into()]),
             QueryAttribute::Deleted => (FAILED, &[]),
             QueryAttribute::Work(work) => (FAILED, &[number(work)]),
             QueryAttribute::Saved(cut, size) => (SAVED, &[number(cut.0), number(size)]),

@@ -155,9 +155,9 @@ pub enum Reply {
     Watermark(Watermark),
     /// The epoch, and the last cut that every stream and every tenant has reached.
     Probed(Option<(Epoch, Cut)>),
-    /// Between events: the watch has had all that comes before an open gap, which begins at this cut. If it is
-    /// partial, one of its queries may be why it waits all the same: that one's index, and what is to be said of it.
-    Suspended(WatchId, Cut, Option<(usize, String)>),
+    /// Between events: the watch has had all that comes before an open gap, which begins at this cut. One of its
+    /// queries may be why it waits: that one's index, and what is to be said of it.
+    Suspended(WatchId, Cut, Option<(usize, Obstacle)>),
     /// The next diff has these ends, and is held for having so many rows. Nothing follows.
     Held(WatchId, CutRange, u64),
     /// Between the events of a partial watch.
@@ -285,6 +285,15 @@ impl RowRun {
     pub fn weight(&self) -> usize {
         RUN_OVERHEAD_BYTES + self.bytes.len()
     }
+}
+
+/// Why a watch waits for one of its queries.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Obstacle {
+    /// The watch is partial, and waits all the same, as this says of the query.
+    NotPartial(String),
+    /// The query has failed for this reason, until it fits again.
+    Failed(String),
 }
 
 /// Why a watch is over. A query is given as an index into [`Subscription::queries`].

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use cutwater_protocol::{
     Cut, QueryId,
+    log::Verdict,
     read::{Read, ReadRefusal},
     watch::WatchId,
 };
@@ -65,12 +66,14 @@ pub(crate) enum TenantEvent {
     Diffs(Vec<(QueryId, Cut)>),
     /// A query's history has changed in any other way: a gap has ended, its tenant has skipped some cuts, or an answer at a wait has come or gone.
     Changed(QueryId),
-    /// A query has been deleted or given up.
+    /// A query has been deleted or has failed.
     Ended(QueryId),
     /// A query has been deleted, and goes on for named subscriptions alone.
     Deleted(QueryId),
     /// This evaluator has given a query up, and the registry has yet to hear of it.
     Failed { tenant: Arc<str>, query: QueryId, reason: String, last_answered: Option<Cut> },
+    /// This evaluator proposes a verdict.
+    Judged { tenant: Arc<str>, query: QueryId, number: u64, verdict: Verdict },
     /// These pins are to be archived now.
     PinsDue(Vec<Pin>),
     /// Nobody waits any more at this last cut before a gap. If the floor has yet to come there, its answers are needed again at the seal.

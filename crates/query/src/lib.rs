@@ -22,6 +22,7 @@
 //!
 //! A query fails only for exceeding its tenant's quota of `rows`, `memory` or `work`. Those are counted from its rules
 //! and its data, so every copy reaches the same verdict, and a rebuild at a cut that has been passed reaches none.
+//! The query then has a gap, until a trial finds that it fits again.
 //! Limits that depend on a copy's speed or disk end no query: see
 //! [`LagLimit`] and [`cutwater_history`].
 //!
@@ -189,6 +190,9 @@ impl QueryEvaluator {
                 TenantEvent::Ended(query) | TenantEvent::Deleted(query) => watches.ended(io, query, tenants),
                 TenantEvent::Failed { tenant, query, reason, last_answered } => {
                     registry_client.fail(&tenant, query, reason, last_answered);
+                }
+                TenantEvent::Judged { tenant, query, number, verdict } => {
+                    registry_client.judge(&tenant, query, number, verdict);
                 }
                 TenantEvent::PinsDue(pins) => archiver.add(io.now(), pins),
                 TenantEvent::WaitOver { tenant, cut, unless_sealed } => {

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use cutwater_log_client::{Client, Download};
 use cutwater_protocol::{
     Cut, Epoch, QueryId,
-    log::{AnswerId, Command, GapAnswerPiece, PAGE_BYTES, Reply, Request},
+    log::{AnswerId, Command, GapAnswerPiece, PAGE_BYTES, Reply, Request, Verdict},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link};
 use cutwater_topology::Catalog;
@@ -77,6 +77,7 @@ struct Fetches {
 enum PendingRequest {
     Tip,
     Fail(Command),
+    Fits(Command),
     /// Sends the piece at an offset, or without one, asks where to go on.
     Save(Pin, Upload, Option<u64>),
     /// Asks for the piece after these bytes.
@@ -116,6 +117,22 @@ impl RegistryClient {
             None => Command::Fail { tenant: tenant.to_owned(), id: query, reason },
         };
         self.queue.push_front((Instant::START, PendingRequest::Fail(command)));
+    }
+
+    /// Proposes a verdict.
+    pub(crate) fn judge(&mut self, tenant: &str, query: QueryId, number: u64, verdict: Verdict) {
+        let pending = if let Verdict::Gap { reason, .. } = &verdict {
+            tracing::info!(tenant, query = query.0, reason, "gives up a query");
+            self.given_up += 1;
+            PendingRequest::Fail
+        } else {
+            tracing::info!(tenant, query = query.0, "a query fits again");
+            PendingRequest::Fits
+        };
+        self.schedule(
+            Instant::START,
+            pending(Command::Judge { tenant: tenant.to_owned(), id: query, number, verdict }),
+        );
     }
 
     /// Whether the registry may not know of some query that has been given up.
@@ -187,7 +204,7 @@ impl RegistryClient {
         };
         Some(Request::Change(match *pending {
             PendingRequest::Tip => return Some(Request::Tip),
-            PendingRequest::Fail(ref command) => command.clone(),
+            PendingRequest::Fail(ref command) | PendingRequest::Fits(ref command) => command.clone(),
             PendingRequest::Save(pin @ Pin { cut, tenant, kind, query }, ref upload, offset) => {
                 let answer = id(SavedAnswer { tenant, query, cut }).filter(|_| tenants.is_unarchived(pin))?;
                 let piece = piece(answer, upload.since, &upload.bytes, offset.unwrap_or(0));
@@ -281,7 +298,10 @@ impl RegistryClient {
     /// A request is complete, which frees its slot.
     fn complete(&mut self, pending: &PendingRequest) {
         match pending {
-            PendingRequest::Tip | PendingRequest::SaveRows(..) | PendingRequest::FetchRows(..) => {}
+            PendingRequest::Tip
+            | PendingRequest::Fits(_)
+            | PendingRequest::SaveRows(..)
+            | PendingRequest::FetchRows(..) => {}
             PendingRequest::Fail(_) => self.logged += 1,
             &PendingRequest::Save(pin, ..) => self.saved.push((pin, Ok(()))),
             &PendingRequest::DropWait(tenant, cut, unless_sealed) => {

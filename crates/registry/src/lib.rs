@@ -21,7 +21,7 @@ use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
 use cutwater_protocol::{
     BehindDigest, Cut, Epoch, Position, QueryId,
     catalog::{BrokenQueries, CatalogChange},
-    log::{Command, Overload, Query, QueryName, QueryVersion, RegisteredQuery, Registration, Reply},
+    log::{Command, Overload, Query, QueryName, QueryVersion, RegisteredQuery, Registration, Reply, Verdict},
 };
 use cutwater_rows::{Effects, Row, Sign};
 use cutwater_topology::{Quota, QuotaExceeded, RevisionId, ViewId};
@@ -128,6 +128,7 @@ impl Registry {
             }
             Command::Fail { tenant, id, reason } => self.fail(&tenant, id, reason, None, effects),
             Command::FailAfter { tenant, id, reason, last } => self.fail(&tenant, id, reason, Some(last), effects),
+            Command::Judge { tenant, id, number, verdict } => self.judge(&tenant, id, (number, verdict), effects),
             Command::GrantAnswer { answer, size, quota, capacity } => {
                 self.grant_within(&answer, size, quota, capacity, effects)
             }
@@ -327,6 +328,7 @@ impl Registry {
             acked_behind: BehindDigest::default(),
             ended: None,
             has_parameters,
+            verdict: None,
         };
         let query = Registered { tenant, name, text, known, last_answered: None };
         query.emit_all(effects, Sign::Insert);
@@ -472,6 +474,19 @@ impl Registry {
         Reply::Done
     }
 
+    /// The first verdict of each number wins. A gap leaves the query's cursors and saved answers as they are.
+    fn judge(&mut self, tenant: &str, id: QueryId, (number, verdict): (u64, Verdict), effects: &mut Effects) -> Reply {
+        if let Some(query) = self.queries.get_mut(&id).filter(|query| query.is_live_for(tenant))
+            && number == query.known.verdict.as_ref().map_or(1, |(last, _)| last + 1)
+            && (number % 2 == 1) == matches!(verdict, Verdict::Gap { .. })
+        {
+            query.emit_verdict(effects, Sign::Delete);
+            query.known.verdict = Some((number, verdict));
+            query.emit_verdict(effects, Sign::Insert);
+        }
+        Reply::Done
+    }
+
     fn fail(&mut self, tenant: &str, id: QueryId, reason: String, last: Option<Cut>, effects: &mut Effects) -> Reply {
         if let Some(query) = self.queries.get_mut(&id).filter(|query| query.is_live_for(tenant)) {
             query.last_answered = last.filter(|_| self.subscriptions.may_replay(tenant, id));
@@ -501,6 +516,17 @@ impl Registered {
     fn emit_all(&self, effects: &mut Effects, sign: Sign) {
         self.emit(effects, sign, QueryAttribute::Registered { name: &self.name, text: &self.text });
         self.emit_failure(effects, sign);
+        self.emit_verdict(effects, sign);
+    }
+
+    fn emit_verdict(&self, effects: &mut Effects, sign: Sign) {
+        match self.known.verdict {
+            Some((number, Verdict::Gap { first, ref reason })) => {
+                self.emit(effects, sign, QueryAttribute::Gap(number, first, reason));
+            }
+            Some((number, Verdict::Fits { work })) => self.emit(effects, sign, QueryAttribute::Fits(number, work)),
+            None => {}
+        }
     }
 
     fn emit_failure(&self, effects: &mut Effects, sign: Sign) {

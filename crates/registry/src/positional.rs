@@ -65,6 +65,7 @@ impl From<Registry3> for Registry {
                 acked_behind: Default::default(),
                 ended: None,
                 has_parameters: false,
+                verdict: None,
             };
             let kept = KeptCursor { references: 1, answer, ..KeptCursor::default() };
             registry.cursors.extend(known.acked.map(|acked| ((id, acked), kept)));

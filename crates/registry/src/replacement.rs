@@ -25,7 +25,7 @@ impl Registry {
     ) -> Reply {
         // A failed query that the version does not name may be the work of an earlier attempt.
         let differs = |old: &&Registered| {
-            old.text != new.text || old.known.failure.is_some() && version.query == Some(old.known.id)
+            old.text != new.text || old.known.present_failure().is_some() && version.query == Some(old.known.id)
         };
         let Some(old) = self.find(&new.tenant, &new.name).filter(differs).map(|old| old.known.id) else {
             return self.register_at(id, new, version, (quotas.queries, quotas.text_bytes), effects);

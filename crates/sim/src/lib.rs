@@ -74,6 +74,7 @@ mod tenant_gaps;
 mod transport;
 #[cfg(test)]
 mod undone;
+mod verdicts;
 #[cfg(test)]
 mod waiting;
 #[cfg(test)]
@@ -86,3 +87,4 @@ pub use scenario::{
     run, run_starved, run_with_causes, run_with_columns, run_with_failures, run_with_feeds, run_with_hosts,
     run_with_log_moves, run_with_revisions, run_with_tenant_gaps, run_with_trimming, run_with_workers,
 };
+pub use verdicts::run_with_verdicts;

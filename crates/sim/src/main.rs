@@ -14,7 +14,8 @@ use std::{
 use clap::Parser;
 use cutwater_sim::{
     Summary, run, run_packed, run_starved, run_with_causes, run_with_columns, run_with_failures, run_with_feeds,
-    run_with_hosts, run_with_log_moves, run_with_revisions, run_with_tenant_gaps, run_with_trimming, run_with_workers,
+    run_with_hosts, run_with_log_moves, run_with_revisions, run_with_tenant_gaps, run_with_trimming, run_with_verdicts,
+    run_with_workers,
 };
 use tracing_subscriber::EnvFilter;
 
@@ -69,6 +70,9 @@ struct Arguments {
     /// Packs waits, new queries, changes of a subscription and failures into single seconds, and compares replays.
     #[arg(long, conflicts_with_all = ["feeds", "failures", "workers", "revisions", "hosts", "trimming", "causes", "starved", "tenants", "columns"])]
     packed: bool,
+    /// Takes a tenant's queries beyond its quota and back, while its evaluators have faults.
+    #[arg(long, conflicts_with_all = ["feeds", "failures", "workers", "revisions", "hosts", "trimming", "causes", "starved", "tenants", "columns", "packed"])]
+    verdicts: bool,
     /// Goes on after a seed has failed.
     #[arg(long)]
     keep_going: bool,
@@ -104,6 +108,7 @@ fn main() -> ExitCode {
         tenants,
         columns,
         packed,
+        verdicts,
         keep_going,
         digests,
         trace,
@@ -135,6 +140,7 @@ fn main() -> ExitCode {
         _ if tenants => run_with_tenant_gaps,
         _ if columns => run_with_columns,
         _ if packed => run_packed,
+        _ if verdicts => run_with_verdicts,
         _ => run,
     };
     let (next, outcome) = (AtomicU64::new(seed), Mutex::new(Outcome::default()));

@@ -2,12 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
+use cutwater_api::ErrorCode;
 use cutwater_gateway::{Reply, Request, WatchStart};
 use cutwater_program::ProgramNode;
 use cutwater_protocol::{Position, log::NodeStatus, report::Progress, watch::PieceKind};
 use cutwater_rows::Sign;
 use cutwater_runtime::{NodeId, simulated::World};
 use cutwater_topology::{Catalog, Network, Placement, ProgramId, Publisher, SourceId, StageOptions};
+use fastrand::Rng;
 
 use crate::{
     cluster::Cluster,
@@ -16,8 +18,9 @@ use crate::{
         tests::{await_failures, write},
     },
     random_network::{COLUMNS, Program, RandomNetwork, View},
-    restarts::{ask, first_event, rows, status},
+    restarts::{ask, first_event, rows, status, watch},
     scenario::fail_on_timeout,
+    transport::{attempt, code},
 };
 
 const RETENTION: Duration = Duration::from_secs(5);
@@ -214,6 +217,26 @@ fn grow_slowly_and(writes: u64, rebuild: impl AsyncFnOnce(&Cluster, &[NodeId])) 
         let is_evaluator = |&node: &NodeId| cluster.node(node).kind.shards().is_some();
         rebuild(cluster, &Vec::from_iter(cluster.nodes().into_iter().filter(is_evaluator))).await;
         assert_eq!(answer(DEAR_ROWS + writes).await, DEAR_ROWS);
+    });
+}
+
+/// From scratch it takes dozens of quotas, which its first trials do not have.
+#[test]
+fn a_query_that_grew_slowly_comes_back_after_a_cut_that_was_too_much_work() {
+    grow_slowly_and(2, async |cluster, _| {
+        let has_failed = async || {
+            let request = watch("ada", WatchStart::Snapshot { at_least: Vec::new() });
+            let reply = attempt(cluster, &mut Rng::with_seed(0), request).await;
+            reply.is_some_and(|reply| code(&reply) == Some(ErrorCode::QueryFailed))
+        };
+        let storm = ["a", "b", "c", "d"].map(|name| ["ada", name, ""]);
+        for (sign, is_to_fail) in [(Sign::Insert, true), (Sign::Delete, false)] {
+            fail_on_timeout(cluster, "the query does not fail, or does not come back");
+            write(cluster, sign, &storm).await;
+            while has_failed().await != is_to_fail {
+                cluster.sleep(MOMENT).await;
+            }
+        }
     });
 }
 

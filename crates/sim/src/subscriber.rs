@@ -80,7 +80,11 @@ impl<'a> Subscriber<'a> {
         self.register(true).await;
         while !self.cluster.closing.get() {
             match self.rng.u8(..24) {
-                _ if self.failed => self.replace().await,
+                _ if self.failed => {
+                    // A runaway may have come back, but then only with the answer of a cut at which it has an end.
+                    self.read_answer().await;
+                    self.replace().await;
+                }
                 0 => self.replace().await,
                 1 => self.list().await,
                 2 => self.read_answer().await,
@@ -328,7 +332,8 @@ impl<'a> Subscriber<'a> {
             reply => {
                 assert_eq!(code(&reply), Some(ErrorCode::QueryFailed), "a watch gets {reply:?}");
                 self.cluster.history().failures.push(self.queries.clone());
-                if !std::mem::replace(&mut self.failed, true) && expected.is_empty() {
+                let is_final = self.queries.iter().all(|query| !query.runaway);
+                if !std::mem::replace(&mut self.failed, true) && expected.is_empty() && is_final {
                     self.expect(WatchStart::Answer { at_least: Vec::new() }, ErrorCode::QueryFailed, "a failed query")
                         .await;
                 }

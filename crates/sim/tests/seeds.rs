@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use cutwater_sim::{
     Summary, run, run_packed, run_starved, run_with_causes, run_with_columns, run_with_failures, run_with_feeds,
-    run_with_hosts, run_with_log_moves, run_with_revisions, run_with_tenant_gaps, run_with_trimming, run_with_workers,
+    run_with_hosts, run_with_log_moves, run_with_revisions, run_with_tenant_gaps, run_with_trimming, run_with_verdicts,
+    run_with_workers,
 };
 use test_case::{test_case, test_matrix};
 
@@ -80,6 +81,12 @@ fn seeds_with_transactions_that_are_alone_keep_every_promise(part: u64) {
 #[test_matrix(1..=4)]
 fn replays_agree_though_waits_changes_and_failures_are_packed_together(part: u64) {
     ten(part).for_each(|seed| _ = run_packed(seed));
+}
+
+#[test]
+fn queries_beyond_their_quota_come_back_with_exact_diffs() {
+    let merged = ten(1).map(|seed| run_with_verdicts(seed).counts["merged diffs"]).sum::<u64>();
+    assert!(merged > 0, "no query has come back");
 }
 
 /// The tests above are worth little unless these things happen in their seeds.

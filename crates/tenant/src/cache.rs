@@ -18,8 +18,8 @@ use cutwater_engine::{
     eval::store::TableId,
     views::PathId,
 };
-use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Tally};
-use foldhash::{HashMap, HashSet};
+use cutwater_rows::{Changes, ChangesBuilder, Row, Sign};
+use foldhash::HashSet;
 
 use crate::{
     public::{Columns, PublicView, Rows, SharedRow, hash_key},
@@ -59,8 +59,6 @@ pub(crate) struct PublicCache {
     pub version: u64,
     pub size: usize,
     held: Rows,
-    /// The rows that it has gained or lost since the last verdict, in order.
-    pub changed: Vec<Changes>,
     /// The view's indexes that it holds, the oldest first.
     indexes: Vec<Columns>,
     /// The hashes of the keys that are read, and of some that were: those that have been reported, and those that have
@@ -80,9 +78,9 @@ pub(crate) struct Update {
 
 impl PublicCache {
     pub fn new(view: PublicView) -> PublicCache {
-        let (held, changed, indexes, reported, fetched, dropped) = Default::default();
+        let (held, indexes, reported, fetched, dropped) = Default::default();
         let (table, row_bytes, version, size) = (None, 0, 0, 0);
-        PublicCache { view, table, row_bytes, version, size, held, changed, indexes, reported, fetched, dropped }
+        PublicCache { view, table, row_bytes, version, size, held, indexes, reported, fetched, dropped }
     }
 
     /// Gives it a table, whose rows have so many words.
@@ -98,10 +96,6 @@ impl PublicCache {
     /// What each row of the view is charged for the indexes.
     pub fn index_bytes(&self) -> usize {
         charged(self.indexes.iter()) * INDEX_BYTES
-    }
-
-    pub fn rows(&self) -> impl Iterator<Item = &SharedRow> {
-        self.held.iter()
     }
 
     /// The version that it comes to if it is to advance up to one.
@@ -189,7 +183,7 @@ impl PublicCache {
                 changes.push(Sign::Insert, Row::from_bytes(&self.held[at]));
             }
         }
-        self.note(changes.finish())
+        changes.finish()
     }
 
     /// Lets go of the rows that are no longer read, and returns their deletions. If a few reads are known to have ended,
@@ -240,19 +234,7 @@ impl PublicCache {
         if self.held.capacity() > 4 * self.held.len() {
             self.held.shrink_to(2 * self.held.len());
         }
-        self.note(changes.finish())
-    }
-
-    fn note(&mut self, changes: Changes) -> Changes {
-        self.changed.extend((!changes.is_empty()).then(|| changes.clone()));
-        changes
-    }
-
-    /// The net effect of what has been noted.
-    pub fn net_changes(&self) -> HashMap<SharedRow, Sign> {
-        let mut net = Tally::default();
-        self.changed.iter().for_each(|changes| net.add_all(changes));
-        net.to_changes().iter().map(|(sign, row)| (row.as_bytes().into(), sign)).collect()
+        changes.finish()
     }
 
     fn is_free(&self, place: usize) -> bool {

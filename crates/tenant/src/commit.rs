@@ -54,7 +54,7 @@ pub(crate) struct Commit {
     /// The queries that have yet to be added, and the group that some are joining.
     pub batches: VecDeque<Batch>,
     pub joined: Option<QuerySlot>,
-    /// Of each shape, the first query that comes back from a suspension.
+    /// Of each shape, the first query that comes back from a gap.
     pub first_resumed: HashMap<ShapeKey, QueryId>,
     /// The work that it has done.
     pub work: u64,
@@ -111,6 +111,7 @@ impl Tenant {
         self.sweep();
         self.views.drop_unread_keys(&self.reads);
         commit.outcomes.sort_by_key(|&(query, _)| query);
+        self.lost_answers.retain(|id, _| commit.outcomes.binary_search_by_key(id, |&(query, _)| query).is_ok());
         Some(commit.outcomes)
     }
 
@@ -274,9 +275,6 @@ impl Tenant {
 
     pub(crate) fn commit_views(&mut self) {
         self.views.doubt(self.deleted_text_bytes());
-        if self.most_bytes() + self.abandoned_bytes as i64 > self.limit(None).size.bytes {
-            self.forget_texts_of_views();
-        }
         self.views.store.commit_in_parallel(self.parallelism);
         self.views.evict(&mut self.reads, &mut self.context.symbols, self.context.parallelism);
         self.measure_views();

@@ -4,17 +4,14 @@
 //! Queries that differ only in their constants run together, in a `group`, until one has to be judged (`splitting`).
 //!
 //! A query fails only while it grows (`verdict`), or for its own work at one cut, and not for how it is evaluated
-//! (`rebuild`). Its failure frees all that only it needed.
+//! (`rebuild`). Its failure frees all that only it needed, and leaves its last answer for the caller to take.
 //!
 //! The rules run in the crate `engine`, which reaches the views through `engine::views`. The tests that drive both are there.
 
-mod blame;
 mod cache;
 mod commit;
-mod footprint;
 mod garbage;
 mod group;
-mod made_texts;
 mod overload;
 mod parallel;
 mod public;
@@ -32,10 +29,7 @@ mod summaries;
 mod verdict;
 mod views;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_engine::{
     Patience,
@@ -44,7 +38,6 @@ use cutwater_engine::{
         join::{Context, Threading},
         store::TableId,
     },
-    views::PathId,
 };
 use cutwater_plan::QueryId;
 use cutwater_rows::{Changes, ChangesBuilder, Type, Value};
@@ -52,8 +45,6 @@ use cutwater_store::{parallel::Parallelism, symbols::Symbols, symbols::collector
 
 use self::{
     commit::Commit,
-    footprint::Footprints,
-    made_texts::MadeTexts,
     query::{Query, Registration},
     read_set::{QuerySlot, ReadSet},
     shapes::{MIN_MEMBERS, Shapes},
@@ -112,15 +103,12 @@ pub struct Tenant {
     is_replaying: bool,
     /// What its queries needed at the last verdict.
     settled: Need,
-    made_texts: MadeTexts,
     /// By how many bytes the changes of the views had grown that when this commit began.
     staged_bytes: i64,
     /// By how many rows the views with charged indexes have grown at this cut.
     grown_views: BTreeMap<usize, i64>,
     /// What each query has given up since the last verdict, and so may take again without having grown.
     freed: BTreeMap<QueryId, Need>,
-    /// The keys of public views that queries had read when they were restarted, since the last verdict.
-    forgotten_keys: Vec<((PathId, u32), QueryId)>,
     /// That of the context is smaller if the budget is.
     parallelism: Parallelism,
     context: Context,
@@ -141,12 +129,8 @@ pub struct Tenant {
     last_answers: BTreeMap<QueryId, Changes>,
     /// What those slots held of the views.
     retired: Vec<PathRefs>,
-    /// The queries that are expected back, each with what all had when it left.
-    suspended: BTreeMap<QueryId, Arc<Footprints>>,
-    /// Those among them for which that lacks a query whose past is [unseen](Basis::Unseen).
-    blind: BTreeSet<QueryId>,
-    /// If the next verdict is on such a query, or on a commit that merges many, that.
-    before: Option<Arc<Footprints>>,
+    /// The answers that queries had before the commit in which they have failed.
+    lost_answers: BTreeMap<QueryId, Changes>,
     /// The queries that have failed while the next commit was staged.
     failed: Vec<(QueryId, Outcome)>,
     /// The commit that ran out of fuel, or whose turn has ended.
@@ -218,7 +202,7 @@ impl Tenant {
     pub fn copy_views(&self, views: impl IntoIterator<Item = usize>) -> Tenant {
         let mut copy = Tenant::with_parallelism(self.budget, self.parallelism);
         copy.context.threading = self.context.threading;
-        (copy.highest, copy.suspended, copy.blind) = (self.highest, self.suspended.clone(), self.blind.clone());
+        copy.highest = self.highest;
         for (view, table) in views.into_iter().filter_map(|view| Some((view, self.views.own_table(view)?))) {
             let mut rows = ChangesBuilder::default();
             for id in table.ids() {
@@ -302,10 +286,7 @@ impl Tenant {
         views.iter().for_each(|&view| self.views.note_read(view));
         let last = self.added.last_key_value().map(|(_, last)| &last.views).filter(|last| ***last == *views);
         let (rules, views) = (rules.into(), last.cloned().unwrap_or_else(|| views.into()));
-        self.added.insert(
-            query,
-            Registration { rules, views, rebuild: None, before: None, patience: None, has_answered: false },
-        );
+        self.added.insert(query, Registration { rules, views, rebuild: None, patience: None, has_answered: false });
     }
 
     /// Lets any thread end the runs of a query that has just been added. It then fails for its work.
@@ -318,8 +299,6 @@ impl Tenant {
         self.has_lost_queries |= self.added.remove(&query).is_some();
         self.has_lost_queries |= self.moving.remove(&query).is_some();
         self.last_answers.remove(&query);
-        self.suspended.remove(&query);
-        self.blind.remove(&query);
         if self.slot_of.contains_key(&query) {
             self.removed.push(query);
         }
@@ -329,6 +308,11 @@ impl Tenant {
     pub fn answer(&self, query: QueryId) -> Changes {
         let present = || Some(self.query(*self.slot_of.get(&query)?).answer(query, &self.context.symbols));
         self.last_answers.get(&query).cloned().or_else(present).unwrap_or_default()
+    }
+
+    /// The answer that a query had before the commit in which it has failed. It can be taken once, until the next commit ends.
+    pub fn take_lost_answer(&mut self, query: QueryId) -> Changes {
+        self.lost_answers.remove(&query).unwrap_or_default()
     }
 
     /// What the tenant used at the last commit.
@@ -391,7 +375,6 @@ impl Tenant {
         let query = self.slots[slot as usize].take().expect("a query in its slot");
         for id in query.ids() {
             self.slot_of.remove(&id);
-            self.made_texts.forget(id);
         }
         self.shapes.remove(&query, slot);
         self.shrunk.remove(&slot);

@@ -7,13 +7,12 @@
 //! Then all are unloaded, which leaves the same state whatever the past. They are rebuilt alone, in the order of their ids.
 //! Whenever those that are back exceed twice the limit, the ones that have grown most are ended, as the verdict is sure to.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use cutwater_engine::budget::Size;
-use cutwater_rows::{Sign, Tally};
 
 use crate::{
-    Basis, Outcome, Tenant,
+    Basis, Tenant,
     commit::{Commit, Interrupted},
     read_set::QuerySlot,
     rebuild::Rebuild,
@@ -94,26 +93,17 @@ impl Tenant {
 
     /// Takes back all that the step has done to some queries that run alone, and empties their tables.
     fn unload(&mut self, slots: &[QuerySlot], commit: &mut Commit) {
-        let mut answers = BTreeMap::from_iter(slots.iter().map(|&slot| (self.query(slot).id, Tally::default())));
-        commit.outcomes.retain(|(id, outcome)| {
-            let (Some(answer), Outcome::Changed(lists)) = (answers.get_mut(id), outcome) else { return true };
-            lists.iter().for_each(|changes| answer.subtract_all(changes));
-            false
-        });
-        for growth in Vec::from_iter(commit.growths.extract_if(.., |growth| answers.contains_key(&growth.query))) {
+        let ids = BTreeSet::from_iter(slots.iter().map(|&slot| self.query(slot).id));
+        for growth in Vec::from_iter(commit.growths.extract_if(.., |growth| ids.contains(&growth.query))) {
             self.note_freed(growth.query, Need::default() - growth.need);
         }
-        self.note_forgotten_keys(slots);
         for &slot in slots {
             let id = self.query(slot).id;
-            let mut answer = answers.remove(&id).expect("one for each");
-            answer.add_all(&self.answer(id));
-            let rows = answer.iter().filter(|&(_, count)| count > 0).map(|(row, _)| (Sign::Insert, row));
-            self.last_answers.insert(id, rows.collect());
+            let answer = self.answer_before(id, &mut commit.outcomes);
+            self.last_answers.insert(id, answer);
 
             let mut query = self.slots[slot as usize].take().expect("a query in its slot");
             let is_judged = query.rebuild.is_none_or(|rebuild| rebuild.is_judged);
-            self.note_lost_texts(id, query.tables_of_made_texts());
             let before = self.need();
             self.answer_bytes -= query.clear_answer();
             self.restart(&mut query, slot);
@@ -128,7 +118,6 @@ impl Tenant {
     pub(crate) fn end_step_early(&mut self, commit: &mut Commit) {
         commit.waiting.append(&mut commit.rewound);
         (commit.routes, commit.is_ending_early) = (Some(Routes::default()), false);
-        self.note_forgotten_keys(&commit.waiting);
         for &slot in &commit.waiting {
             if let Some(query) = self.slots[slot as usize].take_if(|query| query.rebuild.is_none()) {
                 self.rebuild_alone(query, slot);

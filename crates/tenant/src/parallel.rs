@@ -23,6 +23,7 @@ use cutwater_engine::{
     },
     views::{READ_BYTES, ReadChange, SharedReader},
 };
+use cutwater_plan::QueryId;
 use cutwater_store::parallel::{Parallelism, map_on_new_threads};
 
 use crate::{
@@ -65,29 +66,23 @@ impl Tenant {
     pub(crate) fn run_in_parallel(&mut self, commit: &mut Commit) {
         let Some(routes) = commit.routes.take() else { return };
         let mut members = self.take_members(&commit.waiting, &routes);
-        let mut done = BTreeSet::new();
+        let (mut done, mut overworked) = Default::default();
         if members.len() > 1 && self.fetch_ahead(&mut members, &routes).is_ok() {
-            done = self.run_members(&mut members, &routes, commit);
+            (done, overworked) = self.run_members(&mut members, &routes, commit);
         }
         for Member { slot, mut query, .. } in members {
             let size = query.measure();
             self.queries_size = self.queries_size + size;
-            let growth = Growth { query: query.id, need: Need { size, answers: 0 }, freed: 0 };
+            let growth = Growth { query: query.id, need: Need { size, answers: 0 } };
             commit.growths.extend(query.group.is_none().then_some(growth));
             self.slots[slot as usize] = Some(query);
         }
         self.reads.commit();
-        self.remove_failed(commit);
+        for id in overworked {
+            self.fail(id, OverBudget::Work(self.budget.work), &mut commit.outcomes);
+        }
         commit.waiting.retain(|slot| !done.contains(slot) && self.slots[*slot as usize].is_some());
         commit.routes = Some(routes);
-    }
-
-    fn remove_failed(&mut self, commit: &Commit) {
-        for (id, outcome) in &commit.outcomes {
-            if let (Outcome::Failed(_), Some(&slot)) = (outcome, self.slot_of.get(id)) {
-                self.remove_query(slot);
-            }
-        }
     }
 
     /// The queries that only read what is shared, and are likely to fit in a share. The largest come first.
@@ -146,8 +141,13 @@ impl Tenant {
         }
     }
 
-    /// Runs the members and applies their results. Returns the slots of those that need no other run.
-    fn run_members(&mut self, members: &mut [Member], routes: &Routes, commit: &mut Commit) -> BTreeSet<QuerySlot> {
+    /// Runs the members and applies their results. Returns the slots of those that need no other run, and the queries that are out of work.
+    fn run_members(
+        &mut self,
+        members: &mut [Member],
+        routes: &Routes,
+        commit: &mut Commit,
+    ) -> (BTreeSet<QuerySlot>, Vec<QueryId>) {
         let share = self.share_of_headroom();
         let answer_share = self.headroom(None, None).answers / GROUPS as i64;
         let groups = self.in_groups(&mut Vec::from_iter(members), |group, parallelism| {
@@ -162,28 +162,27 @@ impl Tenant {
             Vec::from_iter(group.iter_mut().map_while(run))
         });
         let (mut done, mut restarted, mut runs) = (BTreeSet::new(), Vec::new(), Vec::new());
+        let mut overworked = Vec::new();
         for (slot, id, Ran { result, reads, work, undefined, .. }) in groups.into_iter().flatten() {
             self.work += work;
             match (result, id) {
                 (Ok((diffs, growth)), _) => {
                     let bytes = reads.iter().map(|read| i64::from(read.change) * READ_BYTES as i64).sum();
                     let need = Need { answers: growth, ..Need::of_bytes(bytes) };
-                    commit.growths.extend(id.map(|query| Growth { query, need, freed: 0 }));
+                    commit.growths.extend(id.map(|query| Growth { query, need }));
                     runs.push((slot, reads));
                     self.answer_bytes += growth;
                     self.context.undefined += undefined;
                     commit.outcomes.extend(diffs.into_iter().map(|(id, lists)| (id, Outcome::Changed(lists))));
                     done.insert(slot);
                 }
-                (Err(Limit::Work), Some(id)) => {
-                    commit.outcomes.push((id, Outcome::Failed(OverBudget::Work(self.budget.work))))
-                }
+                (Err(Limit::Work), Some(id)) => overworked.push(id),
                 (Err(_), _) => restarted.push(slot),
             }
         }
         self.reads.add_runs(runs, self.context.parallelism);
         restarted.into_iter().for_each(|slot| self.reads.forget(slot));
-        done
+        (done, overworked)
     }
 
     /// Brings a member up to date within what is left of its group's shares, or else restarts it.

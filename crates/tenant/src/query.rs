@@ -22,7 +22,6 @@ use cutwater_store::{
 };
 
 use crate::{
-    footprint::Footprints,
     group::{Diffs, Group},
     read::Prepared,
     rebuild::Rebuild,
@@ -73,8 +72,6 @@ pub(crate) struct Registration {
     /// The view of each input.
     pub views: Arc<[usize]>,
     pub rebuild: Option<Rebuild>,
-    /// If it has been suspended, what all queries had then.
-    pub before: Option<Arc<Footprints>>,
     pub patience: Option<Patience>,
     /// Whether it only moves to another slot.
     pub has_answered: bool,
@@ -88,7 +85,7 @@ impl Registration {
         patience: Option<Patience>,
     ) -> Registration {
         let (rules, rebuild) = (Rules::Instance(instance), Some(rebuild));
-        Registration { rules, views, rebuild, before: None, patience, has_answered: true }
+        Registration { rules, views, rebuild, patience, has_answered: true }
     }
 
     /// The plan to compile, for a group with its placeholders. It is dropped once that is done, so it may take all `bytes`,
@@ -335,14 +332,6 @@ impl Query {
         let (table, offsets) = (self.answer_table(), self.answer_table().symbol_offsets());
         let gained = table.changes().filter(|&(_, change)| change > 0);
         gained.map(move |(row, _)| table.key(row, &offsets).map(|word| symbols.text(word).len()).sum())
-    }
-
-    /// Its tables, if they may hold texts that it has made. A group is dissolved before that matters.
-    pub fn tables_of_made_texts(&self) -> impl Iterator<Item = &Table> {
-        (self.group.is_none() && self.derived.makes_symbols())
-            .then_some(&self.derived.store.tables)
-            .into_iter()
-            .flatten()
     }
 
     /// This one keeps its old rows through a restart.

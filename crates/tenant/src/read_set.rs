@@ -42,8 +42,6 @@ pub(crate) struct ReadSet {
     /// The reads that may have been removed since these were last taken, and whether any were forgotten besides.
     ended: Vec<(PathId, u32, SubscriberId)>,
     has_forgotten: bool,
-    /// Those that have been taken since the last verdict.
-    left: Vec<(PathId, u32, SubscriberId)>,
     live: usize,
     dead_reads: usize,
     dead_subscribers: usize,
@@ -168,33 +166,11 @@ impl ReadSet {
 
     /// The keys along some paths that may have lost their last reader since the last call. `None` if any key may have.
     pub fn take_ended(&mut self, is_wanted: impl Fn(PathId) -> bool) -> Option<Vec<(PathId, u32)>> {
-        let earlier = self.left.len();
-        self.left.extend(std::mem::take(&mut self.ended).into_iter().filter(|&(path, ..)| is_wanted(path)));
-        let mut ended = Vec::from_iter(self.left[earlier..].iter().map(|&(path, hash, _)| (path, hash)));
+        let ended = std::mem::take(&mut self.ended).into_iter().filter(|&(path, ..)| is_wanted(path));
+        let mut ended = Vec::from_iter(ended.map(|(path, hash, _)| (path, hash)));
         ended.sort_unstable();
         ended.dedup();
         (!std::mem::take(&mut self.has_forgotten)).then_some(ended)
-    }
-
-    /// Each of those keys with the query that may have left it, unless that has been forgotten since.
-    pub fn left(&self) -> impl Iterator<Item = ((PathId, u32), QuerySlot)> {
-        self.of_live(&self.left)
-    }
-
-    /// The keys along some paths that are read, or have been since the last verdict, each with its query. This scans those paths.
-    pub fn ever_read(&self, paths: &[PathId]) -> impl Iterator<Item = ((PathId, u32), QuerySlot)> {
-        let keys = paths.iter().flat_map(|&path| self.hashes(path).into_iter().map(move |hash| (path, hash)));
-        let present = keys.flat_map(|key| self.readers(key.0, key.1).map(move |(slot, _)| (key, slot)));
-        present.chain(self.of_live(&self.ended).filter(|(key, _)| paths.contains(&key.0))).chain(self.left())
-    }
-
-    fn of_live(&self, reads: &[(PathId, u32, SubscriberId)]) -> impl Iterator<Item = ((PathId, u32), QuerySlot)> {
-        let reads = reads.iter().map(|&(path, hash, id)| ((path, hash), &self.subscribers[id as usize]));
-        reads.filter(|(_, subscriber)| subscriber.is_live).map(|(key, subscriber)| (key, subscriber.slot))
-    }
-
-    pub fn forget_left(&mut self) {
-        self.left = Vec::new();
     }
 
     /// Forgets the reads of a query, whose run may have been stopped half way.
@@ -218,7 +194,7 @@ impl ReadSet {
     fn collect_garbage(&mut self) {
         let is_live = |id: SubscriberId| self.subscribers[id as usize].is_live;
         self.paths.iter_mut().for_each(|keys| keys.retain(is_live));
-        [&mut self.ended, &mut self.left].into_iter().for_each(|reads| reads.retain(|&(.., id)| is_live(id)));
+        self.ended.retain(|&(.., id)| is_live(id));
         self.free = (0..self.subscribers.len() as SubscriberId).rev().filter(|&id| !is_live(id)).collect();
         (self.dead_reads, self.dead_subscribers) = (0, 0);
     }

@@ -3,28 +3,25 @@
 //! It delays only its tenant, and is not held to the quota of work. That is for one cut, and a rebuild does at once what many
 //! cuts have done, in another order of joins. One that a quota does not finish is *long*. The turn ends there, so that the caller
 //! can keep the next out of the way of other tenants. It has an end all the same, as a runaway may never have been judged.
-//!
-//! If the tenant then needs more than it may have, the verdict goes by the `footprint`s from before the cuts that were missed.
-
-use std::sync::Arc;
 
 use cutwater_plan::QueryId;
 
-use crate::{Rules, Tenant, footprint::Footprints};
+use crate::{Rules, Tenant};
 
 /// A long rebuild has the work that it would with so many more rows of views.
 const SPARE_ROWS: u64 = 4;
 /// At a cut at which nobody has judged its query, it has at most so many budgets.
 const MAX_UNJUDGED_BUDGETS: u64 = 1 << 14;
+/// A query that comes back has so many times the work of its trial, as its views have changed since.
+const TRIED_MARGIN: u64 = 2;
 
 /// What is known of the cut at which a query is rebuilt, which sets the limit of its rows and memory: the lowest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Basis {
+    /// The query has failed, and comes back as a trial has found that it fits, with so much work. It has the present budget.
+    Tried(u64),
     /// It stands for many cuts, at which the query has not been evaluated.
     Merged,
-    /// The same, and only another evaluator has seen the tenant before them. That one can tell who has grown, so this one
-    /// leaves room both for the queries that have waited and for those that have gone on.
-    Unseen,
     /// The query was within its budget there, at this evaluator or another.
     Passed,
 }
@@ -61,34 +58,24 @@ impl Tenant {
     /// The work of a long rebuild: a budget for each pair of rows of the views. Each row may have had a cut of its own, and
     /// another order of joins may repeat that cut's work for each other row.
     pub(crate) fn long_work(&self, rebuild: Rebuild) -> u64 {
+        if let Basis::Tried(work) = rebuild.basis {
+            return work.max(self.step_work()).saturating_mul(TRIED_MARGIN);
+        }
         let pairs = (self.views.held() as u64 + SPARE_ROWS).saturating_pow(2);
         self.highest.work.saturating_mul(if rebuild.is_unjudged() { pairs.min(MAX_UNJUDGED_BUDGETS) } else { pairs })
     }
 
     /// As [`Tenant::add`], for a query that has run before.
     pub fn restore(&mut self, query: QueryId, rules: impl Into<Rules>, views: &[usize], basis: Basis) {
-        let before = self.suspended.remove(&query);
-        let basis = if self.blind.contains(&query) { basis.max(Basis::Unseen) } else { basis };
-        if basis == Basis::Unseen && before.is_none() {
-            self.note_unseen(query);
-        }
         self.add(query, rules, views);
-        self.added.entry(query).and_modify(|added| (added.rebuild, added.before) = (Some(Rebuild::new(basis)), before));
-    }
-
-    /// A query comes back of which it has no footprint. So it cannot tell who has grown for others that have waited beside that one.
-    fn note_unseen(&mut self, query: QueryId) {
-        self.blind.extend(self.suspended.iter().filter(|(_, then)| !then.has(query)).map(|(&id, _)| id));
-        for added in self.added.values_mut().filter(|it| it.before.as_ref().is_some_and(|then| !then.has(query))) {
-            added.rebuild.iter_mut().for_each(|rebuild| rebuild.basis = rebuild.basis.max(Basis::Unseen));
-        }
+        self.added.entry(query).and_modify(|added| added.rebuild = Some(Rebuild::new(basis)));
     }
 
     /// Makes the next commit evaluate every query as after a restart. That is for a commit which merges many: it then
     /// costs the same however many they are.
     pub fn rebuild(&mut self, basis: Basis) {
         self.assert_finished();
-        (self.rebuilding, self.before) = (Some(basis), Some(Arc::new(Footprints::of(self))));
+        self.rebuilding = Some(basis);
         self.moving.values_mut().for_each(|query| query.rebuild = Some(Rebuild::new(basis)));
         for slot in self.slots_where(|_| true) {
             let mut query = self.slots[slot as usize].take().expect("a query in its slot");
@@ -96,29 +83,6 @@ impl Tenant {
             query.rebuild = Some(Rebuild::new(basis));
             self.slots[slot as usize] = Some(query);
         }
-    }
-
-    /// As [`Tenant::remove`], for queries that are to be restored.
-    pub fn suspend(&mut self, queries: impl IntoIterator<Item = QueryId>) {
-        let mut before = None;
-        for query in queries {
-            self.remove(query);
-            if self.slot_of.contains_key(&query) {
-                let before = before.get_or_insert_with(|| Arc::new(Footprints::of(self)));
-                self.suspended.insert(query, before.clone());
-            }
-        }
-    }
-
-    /// Takes over what another engine has noted of the queries that it has suspended.
-    pub fn adopt_suspended(&mut self, other: &mut Tenant) {
-        self.suspended.extend(std::mem::take(&mut other.suspended));
-        self.blind.append(&mut other.blind);
-    }
-
-    /// Whether a query has run here until it was suspended.
-    pub fn has_suspended(&self, query: QueryId) -> bool {
-        self.suspended.contains_key(&query)
     }
 
     /// The query with whose long rebuild the next turn begins, if any.

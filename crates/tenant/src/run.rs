@@ -6,6 +6,7 @@ use cutwater_engine::{
     eval::{Run, join::Scratch, store::Uncounted},
 };
 use cutwater_plan::QueryId;
+use cutwater_rows::{Changes, Tally};
 use cutwater_store::symbols::Symbols;
 
 use crate::{
@@ -65,7 +66,7 @@ impl Tenant {
         self.measure_views();
         commit.summary_growths.append(&mut self.views.late_growths);
         if !is_group && !new.has_answered {
-            commit.growths.push(Growth { query: id, need: self.need() - before, freed: 0 });
+            commit.growths.push(Growth { query: id, need: self.need() - before });
         }
         Ok(match compiled? {
             Ok(query) => {
@@ -80,19 +81,37 @@ impl Tenant {
             }
             Err(Limit::Indexes | Limit::Bytes) if self.dissolve(commit) => Started::Again,
             Err(limit) => {
-                self.fail(id, self.budget.exceeded(limit), commit);
+                self.fail(id, self.budget.exceeded(limit), &mut commit.outcomes);
                 Started::Failed
             }
         })
     }
 
-    fn fail(&mut self, id: QueryId, reason: OverBudget, commit: &mut Commit) {
+    /// Removes a query that runs alone, or has yet to get a slot. What it has changed in this commit is taken back.
+    pub(crate) fn fail(&mut self, id: QueryId, reason: OverBudget, outcomes: &mut Vec<(QueryId, Outcome)>) {
+        let answer = self.answer_before(id, outcomes);
+        self.lost_answers.insert(id, answer);
+        self.last_answers.remove(&id);
         self.has_lost_queries = true;
-        // It may have made this step already, just now or in a group.
-        if self.last_answers.remove(&id).is_some() || commit.outcomes.last().is_some_and(|(of, _)| *of == id) {
-            commit.outcomes.retain(|(of, outcome)| *of != id || matches!(outcome, Outcome::Failed(_)));
+        if let Some(&slot) = self.slot_of.get(&id) {
+            self.remove_query(slot);
         }
-        commit.outcomes.push((id, Outcome::Failed(reason)));
+        outcomes.push((id, Outcome::Failed(reason)));
+    }
+
+    /// A query's answer before the changes among some outcomes, which are taken out of those.
+    pub(crate) fn answer_before(&self, id: QueryId, outcomes: &mut Vec<(QueryId, Outcome)>) -> Changes {
+        let own = Vec::from_iter(outcomes.extract_if(.., |(of, it)| *of == id && matches!(it, Outcome::Changed(_))));
+        if own.is_empty() {
+            return self.answer(id);
+        }
+        let mut net = Tally::default();
+        net.add_all(&self.answer(id));
+        for (_, outcome) in own {
+            let Outcome::Changed(lists) = outcome else { unreachable!("only changes were taken") };
+            lists.iter().for_each(|changes| net.subtract_all(changes));
+        }
+        net.to_changes()
     }
 
     /// The work that one query may do for one cut.
@@ -142,9 +161,9 @@ impl Tenant {
         let is_too_large = !is_group && !rewinds && query.size.bytes > most_bytes;
         self.slots[slot as usize] = Some(query);
         if !is_group && !is_moving {
-            // What it has fetched or made is the growth of all who come to need that.
+            // What it has had to fetch or to intern depends on the tenant's past.
             let shared = Need::of_bytes(self.fetched_bytes() as i64 - fetched as i64);
-            commit.growths.push(Growth { query: id, need: self.need() - before - shared, freed: 0 });
+            commit.growths.push(Growth { query: id, need: self.need() - before - shared });
         }
         let Err(limit) = ran?.and(if is_too_large { Err(Limit::Bytes) } else { Ok(()) }) else {
             commit.waiting.pop_if(|_| is_moving || !rewinds);
@@ -155,8 +174,8 @@ impl Tenant {
         if is_group {
             self.split(slot, commit);
         } else {
-            self.fail(id, error.flatten().map_or_else(|| self.budget.exceeded(limit), OverBudget::Rule), commit);
-            self.remove_query(slot);
+            let reason = error.flatten().map_or_else(|| self.budget.exceeded(limit), OverBudget::Rule);
+            self.fail(id, reason, &mut commit.outcomes);
         }
         self.sweep();
         self.abandoned_bytes += self.fetched_bytes().saturating_sub(fetched);
@@ -210,8 +229,6 @@ impl Tenant {
     /// Puts a query back into its slot, to be rebuilt. What it had is then not its growth.
     pub(crate) fn rebuild_alone(&mut self, mut query: Box<Query>, slot: QuerySlot) {
         let before = self.need();
-        let others = query.tables_of_made_texts().filter(|table| !std::ptr::eq(*table, query.answer_table()));
-        self.note_lost_texts(query.id, others);
         self.restart(&mut query, slot);
         self.note_freed(query.id, before - self.need());
         (query.rebuild, query.is_moving) = (Some(Rebuild::new(Basis::Merged)), false);
@@ -262,9 +279,6 @@ impl Tenant {
         }
         self.reads.commit();
 
-        for table in query.tables_of_made_texts().filter(|_| !rewinds) {
-            self.made_texts.note(query.id, table, table.changes(), &self.context.symbols);
-        }
         if query.derived.makes_symbols() {
             let made = query.derived.store.tables.iter().map(|it| changed_text_bytes(it, 1, &self.context.symbols));
             self.views.doubt(made.sum());

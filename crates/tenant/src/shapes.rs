@@ -137,10 +137,11 @@ impl Tenant {
 
     /// Divides the queries that are to be added into batches, in the order of their first ids.
     ///
-    /// Each is judged as it comes. So those that have been suspended come shape by shape whether or not they share a plan, which
+    /// Each is judged as it comes. So those that come back from a gap come shape by shape whether or not they share a plan, which
     /// depends on the tenant's past.
     pub(crate) fn plan_batches(&mut self, first_resumed: &mut HashMap<ShapeKey, QueryId>) -> VecDeque<Batch> {
-        let resumed_shape = |added: &Registration| added.before.as_ref().and_then(|_| added.shape());
+        let resumed_shape =
+            |it: &Registration| it.rebuild.filter(|it| it.basis < Basis::Passed).and_then(|_| it.shape());
         for (shape, id) in self.added.iter().filter_map(|(&id, added)| Some((resumed_shape(added)?, id))) {
             first_resumed.entry(shape).or_insert(id);
         }
@@ -235,9 +236,7 @@ impl Tenant {
             queries.extend(left().take(count).map(|(id, _)| id));
         }
         // Those that have only moved are judged with any that are new.
-        let strictest = queries.iter().map(|id| &self.added[id]).min_by_key(|it| it.rebuild.map(|it| it.basis));
-        let strictest = strictest.expect("the first");
-        (commit.basis, self.before) = (strictest.rebuild.map(|it| it.basis), strictest.before.clone());
+        commit.basis = queries.iter().map(|id| self.added[id].rebuild.map(|it| it.basis)).min().flatten();
         let queries = Vec::from_iter(queries.into_iter().filter_map(|id| self.added.remove_entry(&id)));
         let slot = match joined.map_or_else(|| self.start(&queries, group, commit), |slot| Ok(Started::In(slot))) {
             Ok(Started::In(slot)) => slot,

@@ -2,18 +2,19 @@
 //!
 //! A public view can gain any number of rows under a key that is read, and the indexes of any view grow with it.
 //! Both are charged before they are spent, but the commit may be about to free the room for them. So the verdict judges
-//! them (`blame`), and here they are only bounded. Indexes may grow by a budget. Rows may take the room that there is: beyond
+//! them, and here they are only bounded. Indexes may grow by a budget. Rows may take the room that there is: beyond
 //! that their readers, which may be about to leave those keys, are rebuilt, and fetch only what they still search for.
 
 use std::collections::BTreeMap;
 
 use cutwater_engine::{budget::OverBudget, eval::store::TableId};
+use cutwater_plan::QueryId;
 use cutwater_rows::{Changes, Row, Value};
 use cutwater_store::symbols::Symbols;
 use foldhash::HashSet;
 
 use crate::{
-    Basis, Outcome, Tenant,
+    Basis, Tenant,
     cache::{Paths, PublicCache, Update},
     clamp_amount,
     commit::Commit,
@@ -34,10 +35,7 @@ impl Tenant {
                 match self.afford(view, version).or_else(|_| self.swept().afford(view, version)) {
                     Ok(update) => break update,
                     Err(_) if self.dissolve(&mut Commit::default()) => {}
-                    Err(slots) => {
-                        self.note_forgotten_keys(&slots);
-                        slots.into_iter().for_each(|slot| self.rebuild_or_fail(slot));
-                    }
+                    Err(slots) => slots.into_iter().for_each(|slot| self.rebuild_or_fail(slot)),
                 }
             };
             self.views.advance(view, update, &mut self.context.symbols);
@@ -98,6 +96,25 @@ impl Tenant {
             return;
         }
         self.fail_for_bytes(self.slot_of[self.users_of_last_index(view).last().expect("an index that is charged")]);
+    }
+
+    /// Notes that a view gains so many rows at this cut.
+    pub(crate) fn note_growth(&mut self, view: usize, rows: i64) {
+        if self.views.index_bytes(view) > 0 || !self.moving.is_empty() {
+            *self.grown_views.entry(view).or_default() += rows;
+        }
+    }
+
+    /// What so many rows of some views are charged for their indexes, each with its view.
+    pub(crate) fn index_bytes(&self, rows: &BTreeMap<usize, i64>) -> impl Iterator<Item = (i64, usize)> {
+        rows.iter().map(|(&view, rows)| (rows * self.views.index_bytes(view) as i64, view))
+    }
+
+    /// In order.
+    pub(crate) fn users_of_last_index(&self, view: usize) -> Vec<QueryId> {
+        let paths = self.views.last_index(view);
+        let users = self.slots_where(|query| paths.iter().any(|&path| query.refs.contains(path)));
+        users.into_iter().map(|slot| self.query(slot).id).collect()
     }
 
     /// Makes sure that the indexes of an own view may grow by some changes of its table.
@@ -176,7 +193,8 @@ impl Tenant {
 
     fn fail_for_bytes(&mut self, slot: QuerySlot) {
         let id = self.slots[slot as usize].as_ref().expect("a query in its slot").id;
-        self.failed.push((id, Outcome::Failed(OverBudget::Bytes(self.budget.bytes))));
-        self.remove_query(slot);
+        let mut failed = std::mem::take(&mut self.failed);
+        self.fail(id, OverBudget::Bytes(self.budget.bytes), &mut failed);
+        self.failed = failed;
     }
 }

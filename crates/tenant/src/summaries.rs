@@ -7,7 +7,7 @@ use cutwater_engine::{
 use cutwater_store::table::Table;
 
 use crate::{
-    Outcome, Tenant,
+    Tenant,
     commit::{Commit, Interrupted},
 };
 
@@ -43,8 +43,7 @@ impl Tenant {
         for table in over_budget {
             let readers = self.slots.iter().flatten().filter(|query| self.views.is_used(table, &query.refs));
             for id in readers.map(|query| query.id).collect::<Vec<_>>() {
-                commit.outcomes.push((id, Outcome::Failed(OverBudget::Bytes(self.budget.bytes))));
-                self.remove_query(self.slot_of[&id]);
+                self.fail(id, OverBudget::Bytes(self.budget.bytes), &mut commit.outcomes);
             }
         }
         commit.is_summarized = true;

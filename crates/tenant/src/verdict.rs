@@ -3,35 +3,31 @@
 //! The verdict comes when the queries have run, and counts no garbage. So it depends neither on their order nor on the
 //! tenant's past. If they need more than the budget, and more than before, those that have grown most fail.
 //!
+//! A query's growth is that of its own tables, and of the indexes and summaries that it needs. Cached rows and texts
+//! are nobody's: an excess that only they explain counts for each query that has run and may have any. So the wrong query may fail,
+//! and then waits until it fits.
+//!
 //! Until then the meter only has to stop a runaway. It leaves room for all that the commit may be about to free,
 //! which includes what the changes of the views have added before any query ran.
 
 use std::{
-    cell::OnceCell,
-    collections::{BTreeMap, BTreeSet},
+    cmp::Reverse,
+    collections::BTreeMap,
     ops::{Add, Sub},
 };
 
 use cutwater_engine::budget::{Budget, Limit, Size};
 use cutwater_plan::QueryId;
 
-use crate::{
-    Outcome, Tenant, clamp_amount,
-    commit::Commit,
-    footprint::Footprints,
-    made_texts::{Text, TextGrowth},
-    overload::Phase,
-    query::Query,
-    rebuild::Basis,
-};
+use crate::{Tenant, clamp_amount, commit::Commit, overload::Phase, query::Query, rebuild::Basis};
 
 /// The meter counts the memory that is taken, which may be more than is needed by the limit divided by this.
 pub(crate) const SLACK_SHARE: i64 = 4;
 /// A query that is judged at another time or place is stopped only at this many times any budget that it is likely to have had.
 const PASSED_BUDGETS: u64 = 2;
 
-/// So many queries fail one by one at a verdict. Each costs a sweep and a new ranking, so further ones share those.
-const SINGLE_CULPRITS: usize = 8;
+/// Each ranking costs a sweep. So after so many, twice as many queries may fail between two.
+const RANKINGS: usize = 32;
 
 /// What some queries need, or may need, or a difference of two such.
 #[derive(Clone, Copy, Default)]
@@ -48,15 +44,10 @@ pub(crate) type Measure = fn(Need) -> i64;
 pub(crate) const MEASURES: [(Limit, Measure); 3] =
     [(Limit::Rows, |it| it.size.rows), (Limit::Bytes, |it| it.size.bytes), (Limit::Bytes, |it| it.answers)];
 
-/// By how much a query has grown, and its id. The verdict ends the greatest first.
-pub(crate) type Rank = (i64, QueryId);
-
-/// What a query's run, or something that it shares, has added to its tenant's need.
+/// What a query's run has added to its tenant's need.
 pub(crate) struct Growth {
     pub query: QueryId,
     pub need: Need,
-    /// The bytes that it has given up in exchange.
-    pub freed: i64,
 }
 
 impl Need {
@@ -92,9 +83,8 @@ impl Tenant {
     /// The most that they may need after a rebuild on this basis, or else after any other run.
     pub(crate) fn limit(&self, basis: Option<Basis>) -> Need {
         let (Budget { rows, bytes, .. }, times) = match basis {
-            None if !self.is_replaying => (self.budget, 1),
-            None | Some(Basis::Merged) => (self.highest, 1),
-            Some(Basis::Unseen) => (self.highest, PASSED_BUDGETS),
+            None | Some(Basis::Tried(_)) if !self.is_replaying => (self.budget, 1),
+            None | Some(Basis::Tried(_) | Basis::Merged) => (self.highest, 1),
             Some(Basis::Passed) => (self.highest.max(Budget::default()), PASSED_BUDGETS),
         };
         // Several of these are added up.
@@ -115,6 +105,13 @@ impl Tenant {
     pub(crate) fn room(&self) -> Size {
         let Size { rows, bytes } = self.limit(self.rebuilding).size - self.need().size;
         Size { rows: rows.max(0), bytes: bytes.max(0) }
+    }
+
+    /// What its queries leave of its budget. That takes a sweep.
+    pub fn unused_budget(&mut self) -> Budget {
+        self.sweep_now();
+        let (Budget { rows, bytes, work }, used) = (self.budget, self.usage());
+        Budget { rows: rows.saturating_sub(used.rows), bytes: bytes.saturating_sub(used.bytes), work }
     }
 
     /// Whether it needs no more than three quarters of its budget.
@@ -152,103 +149,74 @@ impl Tenant {
 
     /// Ends those that have grown most, until the tenant is within a limit. Only between steps.
     pub(crate) fn end_culprits(&mut self, limit: Need, commit: &mut Commit) {
-        let (before, grown, shared) = (self.before.clone(), OnceCell::new(), &OnceCell::new());
-        let before = before.as_deref().map(|before| (before, &grown));
         for round in 0.. {
-            let Some((mut ranked, exceeded, measure)) = self.rank(limit, (commit, shared), before) else { break };
-            ranked.truncate(if round < SINGLE_CULPRITS { 1 } else { usize::MAX });
-            let culprits = self.remove_until_within(limit, measure, ranked);
-            // One may have replaced a query of its number that failed.
-            commit.outcomes.retain(|(of, outcome)| !culprits.contains(of) || matches!(outcome, Outcome::Failed(_)));
-            commit
-                .outcomes
-                .extend(culprits.into_iter().map(|id| (id, Outcome::Failed(self.budget.exceeded(exceeded)))));
+            let Some((ranked, exceeded, measure)) = self.rank(limit, commit) else { break };
+            for id in ranked.into_iter().take(1 << (round / RANKINGS)) {
+                self.fail(id, self.budget.exceeded(exceeded), &mut commit.outcomes);
+                if measure(self.need() - limit) <= 0 {
+                    break;
+                }
+            }
             self.commit_views();
         }
+    }
+
+    pub(crate) fn note_freed(&mut self, query: QueryId, need: Need) {
+        let freed = self.freed.entry(query).or_default();
+        *freed = *freed + need;
     }
 
     /// Gives the verdict on the queries that have run. Only between steps.
     pub(crate) fn settle(&mut self, commit: &mut Commit) {
         self.end_culprits(self.limit(commit.basis), commit);
-        (commit.basis, commit.phase, self.before) = (None, Phase::Adding, None);
+        (commit.basis, commit.phase) = (None, Phase::Adding);
         commit.growths.clear();
         commit.summary_growths.clear();
-        self.views.forget_changed();
-        self.reads.forget_left();
         // Beyond the budget it may keep what it needs now, which must not include garbage.
-        let is_inexact = !self.made_texts.is_empty() || self.views.doubtful_bytes.min(self.view_symbol_bytes) > 0;
+        let is_inexact = self.makes_texts || self.views.doubtful_bytes.min(self.view_symbol_bytes) > 0;
         if is_inexact && self.most_bytes() > clamp_amount(self.budget.bytes) {
             self.sweep_now();
         }
-        (self.grown_views, self.freed, self.forgotten_keys, self.made_texts) = Default::default();
+        (self.grown_views, self.freed) = Default::default();
         (self.settled, self.staged_bytes) = (self.need(), 0);
     }
 
-    /// Removes the first of some queries, and as many more as it takes to come within a limit once the garbage is gone.
-    fn remove_until_within(&mut self, limit: Need, measure: Measure, ranked: Vec<QueryId>) -> BTreeSet<QueryId> {
-        let garbage = if ranked.len() > 1 { self.garbage_after_each(&ranked) } else { vec![0] };
-        let (mut removed, mut limit, charged) = (BTreeSet::new(), limit, self.views.charged_bytes());
-        for (id, garbage) in ranked.into_iter().zip(garbage) {
-            self.remove_query(self.slot_of[&id]);
-            removed.insert(id);
-            limit = limit + Need::of_bytes(garbage);
-            // Once an index has gone, the growth of its view is that of other queries.
-            if measure(self.need() - limit) <= 0 || self.views.charged_bytes() != charged {
-                break;
-            }
-        }
-        removed
-    }
-
-    /// If the tenant is beyond a limit, the queries that have grown towards it, the most first.
-    fn rank(
-        &mut self,
-        limit: Need,
-        (commit, shared): (&Commit, &OnceCell<Vec<Growth>>),
-        before: Option<(&Footprints, &OnceCell<Footprints>)>,
-    ) -> Option<(Vec<QueryId>, Limit, Measure)> {
+    /// If the tenant is beyond a limit, the queries that may have taken it there, the one that has grown most first.
+    fn rank(&mut self, limit: Need, commit: &Commit) -> Option<(Vec<QueryId>, Limit, Measure)> {
         if self.most_bytes() > limit.size.bytes {
             self.sweep_now();
         }
         let excess = self.need() - limit;
-        MEASURES.into_iter().filter(|(_, measure)| measure(excess) > 0).find_map(|(exceeded, measure)| {
-            let grown = before.map(|(before, grown)| grown.get_or_init(|| before.growths(self)));
-            if let Some(query) = grown.and_then(|grown| grown.culprit(self, measure, excess)) {
-                return Some((vec![query], exceeded, measure));
+        let (exceeded, measure) = MEASURES.into_iter().find(|(_, measure)| measure(excess) > 0)?;
+        let mut growths = BTreeMap::<_, i64>::new();
+        let own = commit.growths.iter().map(|growth| (growth.query, growth.need));
+        for (id, need) in own.chain(self.shared_growths(commit)) {
+            if self.slot_of.get(&id).is_some_and(|&slot| self.query(slot).rebuild.is_none()) {
+                *growths.entry(id).or_default() += measure(need);
             }
-            let ranks = self.ranks(commit, shared.get_or_init(|| self.shared_growths(commit)), measure);
-            let ranked = Vec::from_iter(ranks.into_iter().rev().map(|(_, query)| query));
-            (!ranked.is_empty()).then_some((ranked, exceeded, measure))
-        })
+        }
+        let unexplained = (measure(excess) - growths.values().map(|&growth| growth.max(0)).sum::<i64>()).max(0);
+        for (id, growth) in &mut growths {
+            let Query { derived, views, .. } = self.query(self.slot_of[id]);
+            let may_share = derived.makes_symbols() || views.iter().any(|&view| self.views.is_shared(view));
+            *growth += if may_share { unexplained } else { 0 };
+        }
+        let freed = |id| self.freed.get(&id).copied().map_or(0, measure);
+        let mut ranked = Vec::from_iter(growths.keys().copied());
+        ranked.sort_by_cached_key(|&id| Reverse((growths[&id] - freed(id), id)));
+        (!ranked.is_empty()).then_some((ranked, exceeded, measure))
     }
 
-    /// What summaries, caches and texts have gained, for each query that needs it.
-    pub(crate) fn shared_growths(&self, commit: &Commit) -> Vec<Growth> {
-        let mut growths = self.cache_growths(commit.basis.is_some());
+    /// What each summary has gained, for its readers, and what each view's indexes have, for the users of the last.
+    fn shared_growths(&self, commit: &Commit) -> Vec<(QueryId, Need)> {
+        let mut growths = Vec::new();
         for &(table, bytes) in &commit.summary_growths {
             let readers = self.slots.iter().flatten().filter(|query| self.views.is_used(table, &query.refs));
-            growths.extend(readers.map(|query| Growth { query: query.id, need: Need::of_bytes(bytes), freed: 0 }));
+            growths.extend(readers.map(|query| (query.id, Need::of_bytes(bytes))));
         }
-        for (query, TextGrowth { gained, freed }) in self.text_growths() {
-            growths.push(Growth { query, need: Need::of_bytes(gained.iter().map(Text::bytes).sum()), freed });
+        for (bytes, view) in self.index_bytes(&self.grown_views).filter(|&(bytes, _)| bytes > 0) {
+            growths.extend(self.users_of_last_index(view).into_iter().map(|id| (id, Need::of_bytes(bytes))));
         }
         growths
-    }
-
-    /// Those of the queries that have grown. One that has only taken again what it had freed comes last, but does come: no growth
-    /// stays without a culprit.
-    pub(crate) fn ranks(&self, commit: &Commit, shared: &[Growth], measure: Measure) -> BTreeSet<Rank> {
-        // Who has the last index of a view changes as queries fail.
-        let (indexes, mut sums) = (self.index_growths(), BTreeMap::<_, (i64, i64)>::new());
-        let growths = commit.growths.iter().chain(shared).chain(&indexes);
-        let is_loaded = |query| self.slot_of.get(&query).is_some_and(|&slot| self.query(slot).rebuild.is_none());
-        for growth in growths.filter(|growth| is_loaded(growth.query)) {
-            let (gained, freed) = sums.entry(growth.query).or_default();
-            *gained += measure(growth.need);
-            *freed += measure(Need::of_bytes(growth.freed));
-        }
-        let grown = sums.into_iter().filter(|&(_, (gained, _))| gained > 0);
-        let restarted = |query| self.freed.get(&query).copied().map_or(0, measure);
-        grown.map(|(query, (gained, freed))| (gained - freed - restarted(query), query)).collect()
     }
 }

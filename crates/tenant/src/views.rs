@@ -10,7 +10,7 @@ use cutwater_engine::{
     eval::store::{Store, SummaryShape, TableId, Uncounted},
     views::{Catalog, PathId},
 };
-use cutwater_rows::{Sign, Type};
+use cutwater_rows::Type;
 use cutwater_store::{
     buffer::Buffer,
     parallel::Parallelism,
@@ -18,7 +18,6 @@ use cutwater_store::{
     symbols::Symbols,
     table::{IndexId, IntervalColumns, Table, codec, hash::extend_hash, words::Column},
 };
-use foldhash::HashMap;
 
 use crate::{
     cache::{Interest, PublicCache, Update},
@@ -178,22 +177,9 @@ impl Views {
         (&self.caches[&view], paths_into(&self.paths, view))
     }
 
-    /// The same of all.
-    pub fn caches(&self) -> impl Iterator<Item = (&PublicCache, Vec<(PathId, Columns)>)> {
-        self.caches.keys().map(|&view| self.cache(view))
-    }
-
     /// The caches that are charged for indexes of their views, each with its view.
     pub fn charged_caches(&self) -> impl Iterator<Item = (usize, &PublicCache)> {
         self.caches.iter().map(|(&view, cache)| (view, &**cache)).filter(|(_, cache)| cache.index_bytes() > 0)
-    }
-
-    /// What a row of a view's table is charged for its indexes, and for a row of each of its summaries.
-    pub fn derived_row_bytes(&self, table: TableId) -> usize {
-        let summaries = self.store.summaries.iter().zip(self.store.summary_needs());
-        let own = summaries.filter(|(summary, _)| summary.shape.source == table);
-        let each = own.map(|(it, need)| (need as usize).div_ceil(self.tables()[it.table as usize].present().max(1)));
-        self.surcharge(table) + each.sum::<usize>()
     }
 
     /// What the caches and the indexes of the views are charged, beside their symbols.
@@ -222,16 +208,6 @@ impl Views {
         let paths =
             self.paths().filter(|(_, path)| Some(path.table) == self.table_of(view) && path.purpose.indexes() > 0);
         Vec::from_iter(paths.max_by_key(|(_, path)| path.index).map(|(id, _)| id))
-    }
-
-    /// The rows that each cache has gained or lost since the last verdict.
-    pub fn changed(&self) -> Vec<(usize, HashMap<SharedRow, Sign>)> {
-        let changed = self.caches.iter().map(|(&view, cache)| (view, cache.net_changes()));
-        changed.filter(|(_, rows)| !rows.is_empty()).collect()
-    }
-
-    pub fn forget_changed(&mut self) {
-        self.caches.values_mut().for_each(|cache| cache.changed = Vec::new());
     }
 
     fn table_of(&self, view: usize) -> Option<TableId> {

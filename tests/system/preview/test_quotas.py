@@ -4,7 +4,7 @@ import signal
 
 import pytest
 from harness import Cluster, eventually
-from harness.steps import FAILING, apply, await_failure, ended, is_served, numbers, preview
+from harness.steps import FAILING, apply, await_failure, await_floor, ended, is_served, numbers, preview, read
 
 pytestmark = pytest.mark.bug(164)
 
@@ -163,7 +163,7 @@ def test_a_mend_that_lowers_quotas_lists_each_query_that_may_end():
 
     `room` has a query that is only beyond its lowered quota, and so still takes the room of one that waits.
     `leaves` has one that begins to wait, whose room another takes.
-    `two` is beyond its quota with either of its queries, and both grow. Each copy of its evaluator may end another.
+    `two` is beyond its quota with either of its queries, and both grow.
     """
 
     def network(moved, grown, default, others):
@@ -191,15 +191,16 @@ def test_a_mend_that_lowers_quotas_lists_each_query_that_may_end():
         report = preview(cluster, MEND | {"network.toml": network("q.o", "s.f", 650, 650)})
         apply(cluster)
         assert ended(cluster, position, ["o", "f"], "room") == ["o"]
-        assert is_served(cluster, position, "grown", "leaves") and ended(cluster, position, ["b"], "two")
+        assert is_served(cluster, position, "grown", "leaves")
+        assert ended(cluster, position, ["a", "b"], "two") == ["b"]
         inserts = [(it["tenant"], it["query"], it["inserts"]) for it in report["queries"]]
         assert inserts == [("leaves", "grown", 200), ("two", "a", 200)]
-        assert broken(report) == [("room", "f"), ("room", "o"), ("two", "a"), ("two", "b")]
+        assert broken(report) == [("room", "f"), ("room", "o"), ("two", "b")]
 
 
 @pytest.mark.bug(281)
-@pytest.mark.parametrize(("culprit", "is_forgotten"), [("early", False), ("steady", False), ("early", True)])
-def test_the_query_that_is_listed_is_the_one_that_has_grown_most_during_the_failure(culprit, is_forgotten):
+@pytest.mark.parametrize(("grown", "is_forgotten"), [("e", False), ("f", False), ("e", True)])
+def test_the_query_that_is_listed_is_the_one_that_finds_no_room_after_the_failure(grown, is_forgotten):
     bodies = {"early": "o(x), x >= 1000", "late": "o(x), x >= 0, x < 1000", "steady": "f(x)"}
     with cluster_with(NETWORK + "quotas.t.rows = 100", {}, *["--retention", "1s"] * is_forgotten) as cluster:
         for name, body in bodies.items():
@@ -207,17 +208,17 @@ def test_the_query_that_is_listed_is_the_one_that_has_grown_most_during_the_fail
         assert not ended(cluster, cluster.write("s", insert={"e": numbers(60)}), bodies)
         cluster.write("s", insert={"e": [[-1]]})
         await_failure(cluster)
-        position = cluster.write("s", insert={"e" if culprit == "early" else "f": numbers(1000, 1050)})
+        position = cluster.write("s", insert={grown: numbers(1000, 1050)})
         assert is_served(cluster, position, "steady")
         if is_forgotten:
-            eventually(lambda: preview(cluster, MEND).get("undecided"))
+            await_floor(cluster)
         report = preview(cluster, MEND)
         apply(cluster)
-        assert ended(cluster, position, bodies) == [culprit]
-        if is_forgotten:
-            assert {it["query"] for it in report["undecided"]} == set(bodies) and "broken" not in report
-        else:
-            assert (broken(report), counts(report), report.get("undecided")) == ([("t", culprit)], [], None)
+        assert ended(cluster, position, bodies) == ["late"]
+        assert (broken(report), report.get("undecided")) == ([("t", "late")], None)
+        position = cluster.write("s", delete={grown: numbers(1000, 1050)})
+        eventually(lambda: not ended(cluster, position, bodies))
+        assert sorted(read(cluster, position, "late")[1]["rows"]) == numbers(60)
 
 
 @pytest.mark.bug(386)

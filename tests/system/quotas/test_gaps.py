@@ -1,4 +1,4 @@
-"""A query that waits for a failed program keeps its room, and goes on once that is mended."""
+"""A query that waits for a failed program goes on once that is mended, and there is room."""
 
 import time
 
@@ -52,7 +52,7 @@ def test_the_end_of_a_gap_ends_no_query_that_has_not_grown():
     [("rows = 1000", COPY, []), ('memory = "10MB"', TEXTS, ["--retention", "2s"])],
     ids=["rows", "texts"],
 )
-def test_a_query_that_grows_cannot_take_the_room_of_one_that_waits(quota, rules, flags):
+def test_a_query_whose_room_was_taken_while_it_waited_comes_back_with_the_room(quota, rules, flags):
     views = {"steady": "o", "growing": "f"}
     with Cluster(FILES | {"network.toml": NETWORK % quota}, *flags) as cluster:
         for name, view in views.items():
@@ -62,8 +62,11 @@ def test_a_query_that_grows_cannot_take_the_room_of_one_that_waits(quota, rules,
         await_failure(cluster)
         read(cluster, cluster.write("s", insert={"f": numbers(700)}), "growing")
         names = ended(cluster, cluster.write("s", delete={"e": [[-1]]}), views)
-        assert "steady" not in names, "the steady query has ended"
-        assert names == ["growing"]
+        assert names == ["steady"]
+        position = cluster.write("s", delete={"f": numbers(100, 700)})
+        eventually(lambda: not ended(cluster, position, views))
+        expected = numbers(600) if rules == COPY else [[10001], [10002], [10003]]
+        assert sorted(read(cluster, position, "steady")[1]["rows"]) == expected
 
 
 @pytest.mark.bug(205)

@@ -198,10 +198,17 @@ pub(super) fn news_filter() -> impl FnMut(&Event) -> bool {
     }
 }
 
-/// Once a watch has begun, it waits for a cluster that is down.
+/// Once a watch has begun, it waits for a cluster that is down, and for a query that comes back once it fits.
 fn retry_while_unavailable<T>(mut attempt: impl FnMut() -> Result<T, Error>) -> Result<T> {
+    let mut has_told = false;
     loop {
         match attempt() {
+            Err(Error::Refused(problem)) if problem.temporary => {
+                if !std::mem::replace(&mut has_told, true) {
+                    tell!("waiting until it fits again: {problem}");
+                }
+                thread::sleep(Duration::from_secs(1));
+            }
             Err(error @ Error::Unavailable { .. }) => tell!("still trying: {error}"),
             Err(Error::Refused(problem)) if PASSING_QUOTAS.contains(&problem.code) => thread::sleep(CROWDED_PAUSE),
             outcome => return Ok(outcome?),

@@ -81,7 +81,7 @@ fn a_run_that_is_short_of_fuel_is_judged_by_the_work_of_its_own_cut() {
 
 #[test]
 fn a_runaway_that_was_never_judged_has_a_turn_of_its_own_and_can_be_removed() {
-    for basis in [Basis::Passed, Basis::Merged, Basis::Unseen] {
+    for basis in [Basis::Passed, Basis::Merged, Basis::Tried(0)] {
         let mut tenant = Tenant::new(SMALL);
         restore(&mut tenant, 0, ("n: number", "answer(x) :- step(_, n), x = range(n, 2000000000), x * x < 0."), basis);
         restore(&mut tenant, 1, ("n: number", "answer(n) :- step(_, n)."), basis);
@@ -96,75 +96,49 @@ fn a_runaway_that_was_never_judged_has_a_turn_of_its_own_and_can_be_removed() {
 
 #[test]
 fn a_rebuild_is_held_to_the_quota_of_rows() {
-    for basis in [Basis::Merged, Basis::Unseen] {
+    for basis in [Basis::Merged, Basis::Tried(0)] {
         let mut tenant = Tenant::new(Budget { rows: 1000, ..SMALL });
         restore(&mut tenant, 0, ("n: number", "answer(0). answer(n + 1) :- answer(n)."), basis);
         assert_eq!(commit(&mut tenant), ["0: Rows(1000)"]);
     }
 }
 
-/// Query 0 has 600 rows and query 1 has 100, until 0 misses some cuts. Returns the queries that are left after those.
-fn grow_past_a_query(grown: usize, miss: impl Fn(&mut Tenant, &dyn Fn(&mut Tenant))) -> Vec<u64> {
-    let mut tenant = tenant_with(Budget { rows: 1000, ..SMALL }, STEADY.0, STEADY.1);
-    add(&mut tenant, 1, "n: number", "answer(n) :- step(1, n).");
-    write(&mut tenant, STEP, (0..700).map(|n| format!("+{},{n}", n / 600)));
-    miss(&mut tenant, &|tenant| tenant.change(STEP, &changes((1000..1350).map(|n| format!("+{grown},{n}")))));
-    commit(&mut tenant);
-    (0..2).filter(|&query| !tenant.answer(QueryId(query)).is_empty()).collect()
-}
-
 const STEADY: (&str, &str) = ("n: number", "answer(n) :- step(0, n).");
 
+/// Query 0 has 600 rows and query 1 has 100. One of them gains 350 while 0 is away.
 #[test]
-fn a_rebuild_ends_the_query_that_has_grown_and_a_copy_that_cannot_tell_ends_none() {
-    let gap = |basis| {
-        move |tenant: &mut Tenant, grow: &dyn Fn(&mut Tenant)| {
-            tenant.suspend([QueryId(0)]);
-            grow(tenant);
-            commit(tenant);
-            restore(tenant, 0, STEADY, basis);
-        }
+fn a_query_that_comes_back_takes_the_room_of_no_other() {
+    for (grown, basis) in [0, 1].into_iter().flat_map(|it| [(it, Basis::Merged), (it, Basis::Tried(0))]) {
+        let mut tenant = tenant_with(Budget { rows: 1000, ..SMALL }, STEADY.0, STEADY.1);
+        add(&mut tenant, 1, "n: number", "answer(n) :- step(1, n).");
+        write(&mut tenant, STEP, (0..700).map(|n| format!("+{},{n}", n / 600)));
+        tenant.remove(QueryId(0));
+        write(&mut tenant, STEP, (1000..1350).map(|n| format!("+{grown},{n}")));
+        restore(&mut tenant, 0, STEADY, basis);
+        assert_eq!(commit(&mut tenant), ["0: Rows(1000)"]);
+        assert_eq!(tenant.answer(QueryId(1)).len(), 100 + 350 * grown);
+
+        write(&mut tenant, STEP, (1000..1050).map(|n| format!("-{grown},{n}")));
+        restore(&mut tenant, 0, STEADY, basis);
+        commit(&mut tenant);
+        assert_eq!([0, 1].map(|id| tenant.answer(QueryId(id)).len()), [900 - 300 * grown, 100 + 300 * grown]);
+    }
+}
+
+#[test]
+fn a_query_that_has_been_tried_has_the_present_quota_and_twice_the_work_of_its_trial() {
+    let back = |rows, work| {
+        let mut tenant = Tenant::new(SMALL);
+        tenant.set_budget(Budget { rows, ..SMALL });
+        write(&mut tenant, STEP, (0..60).map(|row| format!("+{row},0")));
+        restore(&mut tenant, 0, DEAR, Basis::Tried(work));
+        (commit(&mut tenant).remove(0), tenant.usage().work)
     };
-    for (grown, left) in [(0, 1), (1, 0)] {
-        assert_eq!(grow_past_a_query(grown, gap(Basis::Merged)), [left]);
-        assert_eq!(grow_past_a_query(grown, |tenant, grow| (tenant.rebuild(Basis::Merged), grow(tenant)).0), [left]);
-        assert_eq!(grow_past_a_query(grown, gap(Basis::Unseen)), [0, 1]);
-    }
-}
-
-#[test]
-fn what_a_query_had_before_an_earlier_gap_is_not_its_growth() {
-    let rules = ["answer(b) :- step(0, b).", "answer(b) :- step(1, b), b >= 0."];
-    let rows = |key, all: std::ops::Range<u64>| all.map(move |b| format!("+{key},{b}"));
-    let mut tenant = Tenant::new(Budget { rows: 100, ..Budget::default() });
-    (0..).zip(rules).for_each(|(id, rules)| add(&mut tenant, id, "b: number", rules));
-    write(&mut tenant, STEP, rows(0, 0..50).chain(rows(1, 0..10)));
-    for id in 0..2 {
-        tenant.suspend([QueryId(id)]);
-        commit(&mut tenant);
-    }
-    (0..).zip(rules).for_each(|(id, rules)| restore(&mut tenant, id, ("b: number", rules), Basis::Merged));
-    assert_eq!(write(&mut tenant, STEP, rows(0, 50..55).chain(rows(1, 10..50)))[1], "1: Rows(100)");
-}
-
-/// It has started while one query was waiting already, and that comes back before the other, with it, or after it.
-#[test]
-fn a_copy_that_has_not_seen_one_of_two_waiting_queries_ends_neither() {
-    let rules = ["answer(b) :- step(0, b).", "answer(b) :- step(1, b), b >= 0."];
-    let rows = |key, all: std::ops::Range<u64>| all.map(move |b| format!("+{key},{b}"));
-    for (order, is_one_cut) in [([0, 1], true), ([1, 0], true), ([0, 1], false)] {
-        let mut tenant = Tenant::new(Budget { rows: 100, ..Budget::default() });
-        add(&mut tenant, 1, "b: number", rules[1]);
-        write(&mut tenant, STEP, rows(0, 0..55).chain(rows(1, 0..10)));
-        tenant.suspend([QueryId(1)]);
-        write(&mut tenant, STEP, rows(1, 10..50));
-        for id in order {
-            restore(&mut tenant, id as u64, ("b: number", rules[id]), [Basis::Unseen, Basis::Merged][id]);
-            (!is_one_cut).then(|| commit(&mut tenant));
-        }
-        commit(&mut tenant);
-        assert_eq!([0, 1].map(|id| tenant.answer(QueryId(id)).len()), [55, 50]);
-    }
+    let (answer, work) = back(60, u64::MAX);
+    assert_eq!(answer.split(' ').count(), 61, "{answer}");
+    assert_eq!(back(60, work / 2).0, answer);
+    assert_eq!(back(60, work / 4).0, "0: Work(50000)");
+    assert_eq!(back(59, work).0, "0: Rows(59)");
 }
 
 /// Each row of `step` takes most of a budget, so a few hundred take far more than their pairs allow.
@@ -176,7 +150,7 @@ fn a_query_that_grew_slowly_outlives_a_skip_and_a_gap() {
         let mut tenant = tenant_with(SMALL, DEAR.0, DEAR.1);
         (0..60).for_each(|row| assert_eq!(write(&mut tenant, STEP, [format!("+{row},0")]), [format!("0: +{row}")]));
         if is_gap {
-            tenant.suspend([QueryId(0)]);
+            tenant.remove(QueryId(0));
             commit(&mut tenant);
             restore(&mut tenant, 0, DEAR, Basis::Merged);
         } else {
@@ -267,8 +241,7 @@ fn a_rebuild_that_runs_out_of_work_starts_again_from_the_view_that_is_filtered()
 }
 
 #[test]
-#[should_panic(expected = "bug 79")]
-fn known_issue_a_query_outlives_a_restore_however_many_cuts_it_grew_by() {
+fn a_query_comes_back_after_a_restore_however_many_cuts_it_grew_by() {
     let rules = "answer(x) :- step(a, n), x = range(n, 450), x > a.";
     let mut tenant = tenant_with(Budget::default(), "n: number", rules);
     write(&mut tenant, STEP, ["+500,0"]);
@@ -277,7 +250,14 @@ fn known_issue_a_query_outlives_a_restore_however_many_cuts_it_grew_by() {
     rows.clone().skip(1).for_each(|row| assert!(write(&mut tenant, STEP, [row]).is_empty()));
     let mut restored = Tenant::new(budget);
     restore(&mut restored, 0, ("n: number", rules), Basis::Merged);
-    assert!(write(&mut restored, STEP, rows).is_empty(), "bug 79: it is ended");
+    assert_eq!(write(&mut restored, STEP, rows), ["0: Work(1000)"]);
+
+    let mut trial = restored.copy_views([STEP]);
+    trial.set_budget(Budget { work: 2 * restored.usage().view_rows * budget.work, ..budget });
+    add(&mut trial, 0, "n: number", rules);
+    assert!(commit(&mut trial).is_empty(), "bug 79: no trial has enough work");
+    restore(&mut restored, 0, ("n: number", rules), Basis::Tried(trial.usage().work));
+    assert!(commit(&mut restored).is_empty(), "bug 79: it does not come back");
 }
 
 #[test]

@@ -96,11 +96,13 @@ fn ends<const A: usize, const B: usize>(
 }
 
 #[test]
-fn what_a_cache_gains_is_the_growth_of_all_its_readers() {
-    let grown = || [((SHARED, 1), 0..5000), ((STEP, 0), 0..2500)];
-    assert_eq!(ends(&[0, 2], [((STEP, 3), 1..2)], grown()), [2]);
-    let first_searches = [((STEP, 2), 1..2), ((STEP, 3), 1..2), ((STEP, 0), 0..2500)];
-    assert_eq!(ends(&[0, 1, 2], [((SHARED, 1), 0..5000)], first_searches), [1, 2]);
+fn the_readers_of_a_cache_end_for_an_excess_that_no_own_table_explains() {
+    let before = || [((STEP, 3), 1..2), ((STEP, 6), 0..1500)];
+    assert_eq!(ends(&[0, 2, 6], before(), [((SHARED, 1), 0..5000)]), [2]);
+    assert_eq!(ends(&[0, 2, 6], before(), [((SHARED, 1), 0..5000), ((STEP, 0), 0..100)]), [2]);
+    assert_eq!(ends(&[0, 2], [((STEP, 3), 1..2)], [((SHARED, 1), 0..5000), ((STEP, 0), 0..2500)]), [0]);
+    let first_searches = [((STEP, 2), 1..2), ((STEP, 3), 1..2)];
+    assert_eq!(ends(&[1, 2, 6], [((SHARED, 1), 0..5000), ((STEP, 6), 0..2500)], first_searches), [1, 2]);
 }
 
 #[test]
@@ -139,7 +141,7 @@ fn the_users_of_an_index_that_does_not_fit_end_until_it_does() {
 
 #[test]
 fn so_do_the_readers_of_a_key() {
-    [4000, 5000].into_iter().for_each(|rows| just_enough_end(2, [((SHARED, 1), 0..rows), ((STEP, 0), 0..1000)]));
+    [4500, 5000].into_iter().for_each(|rows| just_enough_end(2, [((SHARED, 1), 0..rows)]));
     just_enough_end(5, [((SCORE, 1), 0..2400)]);
 }
 
@@ -226,6 +228,12 @@ fn a_tenant_that_fits_loses_nothing_and_any_other_ends_within_its_budget_as_its_
             assert_eq!(ended.is_empty(), fits, "{context}: {ended:?} of {live:?} need {:?}", model.usage());
             *(if fits { &mut fitted } else { &mut exceeded }) += 1;
             live.retain(|query| !ended.contains(query));
+            if !ended.is_empty() {
+                let earlier = world.tenant(Budget::default(), cut - 1, ended.clone());
+                for query in ended.iter().copied().map(QueryId) {
+                    assert_eq!(written(&tenant.take_lost_answer(query)), written(&earlier.answer(query)), "{context}");
+                }
+            }
             assert!(tenant.usage().bytes <= BYTES, "{context}");
             assert!(world.tenant(Budget::default(), cut, live.clone()).usage().bytes <= BYTES, "{context}");
             for &query in &live {
@@ -420,14 +428,17 @@ impl Overload {
     /// The queries that the cut ends.
     fn ends(&self, mut tenant: Tenant, fuel: u64) -> Vec<u64> {
         let waiting = Vec::from_iter((0..self.kinds.len()).filter(|_| self.has_gap));
-        tenant.suspend(waiting.iter().map(|&key| QueryId(key as u64)));
+        waiting.iter().for_each(|&key| tenant.remove(QueryId(key as u64)));
         assert_eq!(ended(&mut tenant), [0; 0]);
+        let sizes = Vec::from_iter((0..self.kinds.len() as u64).map(|id| tenant.answer(QueryId(id)).size()));
         tenant.advance_public(3);
         tenant.change(STEP, &difference(STEP, &self.world.states[2], &self.world.states[3]));
         waiting.into_iter().for_each(|key| self.start(&mut tenant, key, Some(Basis::Merged)));
         let outcomes = tenant.commit(fuel).or_else(|| tenant.commit(u64::MAX)).unwrap();
         assert!(tenant.usage().bytes <= BYTES && tenant.usage().rows <= self.budget.rows);
-        outcomes.iter().filter(|(_, it)| matches!(it, Outcome::Failed(_))).map(|(id, _)| id.0).collect()
+        let failed = outcomes.iter().filter(|(_, it)| matches!(it, Outcome::Failed(_))).map(|(id, _)| id.0);
+        let check = |&id: &u64| assert_eq!(tenant.take_lost_answer(QueryId(id)).size(), sizes[id as usize]);
+        failed.inspect(check).collect()
     }
 }
 

@@ -99,7 +99,6 @@ async fn compare(
         };
         let unanswered = unanswered.unwrap_or_default();
         waiting.answers.extend(unanswered.iter().map(|query| (query.known.id, Changes::default())));
-        waiting.last_cuts.extend(group.iter().map(|query| (query.known.id, last)));
         match rows {
             Some(rows) => {
                 let known = (&mut waiting, &mut findings);

@@ -7,18 +7,13 @@
 //! Queries that wait for a failed program come back by a rebuild, one by one, into the room that the
 //! others leave them. No evaluator runs them meanwhile, so none ends a runaway among them, and a rebuild may take thousands of quotas of
 //! work. A preview spends far less. The query with which that runs out is *undecided*, and so are those that come back after it.
-//! If they do not all fit, `culprits` finds which an evaluator would end.
-
-mod culprits;
+//! So are several that do not all fit, as an evaluator takes those of one shape together.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_engine::{Budget, OverBudget};
 use cutwater_plan::QueryId;
-use cutwater_protocol::{
-    Cut,
-    log::{self, RegisteredQuery},
-};
+use cutwater_protocol::log::{self, RegisteredQuery};
 use cutwater_rows::{Changes, Tally};
 use cutwater_tenant::{Basis, Outcome, Tenant, Usage};
 use cutwater_topology::{Catalog, Network, Shard, ViewId};
@@ -47,8 +42,6 @@ const MIN_WAITING_WORK: u64 = 1 << 28;
 pub(super) struct Waiting {
     /// The last answer of each that is to be rebuilt.
     pub answers: BTreeMap<QueryId, Changes>,
-    /// The cut of that answer, for each that has had one.
-    pub last_cuts: BTreeMap<QueryId, Cut>,
     /// The tenants that have any to be rebuilt.
     pub tenants: BTreeSet<String>,
     /// Those that would begin to wait.
@@ -57,7 +50,6 @@ pub(super) struct Waiting {
 
 pub(super) struct TenantPreview<'a> {
     cluster: &'a Cluster,
-    catalog: &'a Catalog,
     next: &'a Network,
     views: &'a Views,
     name: &'a str,
@@ -71,7 +63,7 @@ pub(super) struct TenantPreview<'a> {
 impl<'a> TenantPreview<'a> {
     /// `queries` are of one tenant, and there is at least one.
     pub fn new(
-        (cluster, catalog): (&'a Cluster, &'a Catalog),
+        (cluster, catalog): (&'a Cluster, &Catalog),
         next: &'a Network,
         views: &'a Views,
         queries: &[&'a RegisteredQuery],
@@ -80,20 +72,13 @@ impl<'a> TenantPreview<'a> {
         let present = cluster.network.quotas.of(name);
         let highest = budget_of(catalog.former_quotas().map_or(present, |former| former.of(name).max(present)));
         let queries = queries.iter().map(|&query| (query.known.id, query)).collect();
-        TenantPreview { cluster, catalog, next, views, name, queries, read, highest }
+        TenantPreview { cluster, next, views, name, queries, read, highest }
     }
 
     /// Adds the outcomes of queries that do not wait.
     pub async fn step(mut self, waiting: &Waiting, findings: &mut Findings) {
         let (outcomes, usage) = self.load_and_step(waiting, findings).await;
-        let (ends_any, quota) = (outcomes.iter().any(has_failed), budget(self.next, self.name));
         self.live(outcomes).for_each(|(query, outcome)| findings.add(query, outcome));
-        // A tenant may keep what it has beyond its quota. But a standby copy may hear of those ends before it comes to their cut,
-        // and then counts only what the others had.
-        if ends_any && (usage.rows > quota.rows || usage.bytes > quota.bytes) {
-            let (outcomes, _) = self.load_and_step(waiting, findings).await;
-            self.live(outcomes).for_each(|(query, outcome)| findings.add_risk(query, outcome));
-        }
         if !waiting.tenants.contains(self.name) {
             self.queries.retain(|id, _| !waiting.leaving.contains(id));
             self.add_beyond_lowered_quotas(usage.view_rows, findings).await;
@@ -176,12 +161,13 @@ impl<'a> TenantPreview<'a> {
         let mut tenant = self.load_others(waiting).await;
         let resuming = Vec::from_iter(self.queries.keys().copied().filter(|id| waiting.answers.contains_key(id)));
         let mut outcomes = self.rebuild_waiting(&mut tenant, &resuming, findings);
-        let is_decided = !resuming.iter().any(|&id| findings.is_undecided(id));
-        let mut is_guess = is_decided && self.queries.len() > 1 && outcomes.iter().any(lacks_room);
-        if is_guess && let Some(together) = self.resume_together(waiting, &outcomes).await {
+        if resuming.len() > 2 && outcomes.iter().any(lacks_room) {
             outcomes.retain(|it| !lacks_room(it));
-            outcomes.extend(together.1);
-            (tenant, is_guess) = (together.0, false);
+            let reason = "the queries of its tenant that come back would not all fit";
+            let failed = failed_in(&outcomes);
+            for id in resuming.iter().filter(|id| !failed.contains(id)) {
+                findings.add_undecided(self.queries[id], reason.to_owned());
+            }
         }
         let failed = failed_in(&outcomes);
         for id in resuming.into_iter().filter(|&id| !failed.contains(&id) && !findings.is_undecided(id)) {
@@ -192,11 +178,7 @@ impl<'a> TenantPreview<'a> {
         }
         let view_rows = tenant.usage().view_rows;
         drop(tenant);
-        outcomes.retain(|it| !(is_guess && lacks_room(it)));
         self.live(outcomes).for_each(|(query, outcome)| findings.add(query, outcome));
-        if is_guess {
-            self.add_suspects(findings);
-        }
         self.add_beyond_lowered_quotas(view_rows, findings).await;
     }
 

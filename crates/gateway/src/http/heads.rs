@@ -50,6 +50,7 @@ fn document(status: StatusCode) -> String {
         code: ErrorCode::BadRequest,
         detail: detail.to_owned(),
         limit: None,
+        temporary: false,
         generation: None,
         line: None,
         column: None,

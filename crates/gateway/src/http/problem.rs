@@ -143,7 +143,7 @@ impl From<PathRejection> for HttpError {
 
 impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
-        let HttpError { refusal: Refusal { code, mut detail, limit, generation }, errors } = self;
+        let HttpError { refusal: Refusal { code, mut detail, limit, temporary, generation }, errors } = self;
         if !matches!(code, ErrorCode::BreaksQueries | ErrorCode::HasFacts) {
             detail.truncate(detail.floor_char_boundary(DETAIL_BYTES));
         }
@@ -154,6 +154,7 @@ impl IntoResponse for HttpError {
             code,
             detail,
             limit: limit.map(str::to_owned),
+            temporary,
             generation,
             line: first.map(|error| error.line),
             column: first.map(|error| error.column),

@@ -144,7 +144,8 @@ fn a_query_is_known_by_its_registration_and_belongs_to_its_tenant() {
             failure,
             acked_behind: Default::default(),
             ended: None,
-            has_parameters: false
+            has_parameters: false,
+            verdict: None
         })
     );
     let rows = [QueryAttribute::Registered { name: "a", text: "two" }, QueryAttribute::Failed("too large")];

@@ -329,6 +329,34 @@ pub enum Command {
         /// The leader sets them.
         quotas: RegistryQuotas,
     },
+    /// Begins or ends a query's gap, unless the query has had a verdict of this number.
+    Judge {
+        /// Whose.
+        tenant: String,
+        /// Which.
+        id: QueryId,
+        /// One more than that of its last verdict. The first is 1.
+        number: u64,
+        /// What its evaluator has found.
+        verdict: Verdict,
+    },
+}
+
+/// Whether a query can be evaluated within its tenant's quotas. A query has the two kinds in turn.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// It cannot, and has no answers until the next verdict.
+    Gap {
+        /// The first cut without one, unless it has had none yet.
+        first: Option<Cut>,
+        /// Why.
+        reason: String,
+    },
+    /// It is evaluated again, from the first cut that has this verdict.
+    Fits {
+        /// What that has taken in a trial.
+        work: u64,
+    },
 }
 
 /// What a tenant may have in the registry.
@@ -356,7 +384,7 @@ pub struct Query {
     pub views: Vec<ViewId>,
     /// Its acknowledged cursor, which may have expired, or be of an earlier epoch.
     pub acked: Option<(Epoch, Cut)>,
-    /// Why it has failed, if it has.
+    /// Why it has failed for good, if it has.
     pub failure: Option<String>,
     /// Who is behind at its acknowledged cursor.
     #[serde(default, skip_serializing_if = "BehindDigest::is_nobody")]
@@ -367,6 +395,17 @@ pub struct Query {
     /// Whether it has any, so that it can only be read.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_parameters: bool,
+    /// Its last verdict, with the number of that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub verdict: Option<(u64, Verdict)>,
+}
+
+impl Query {
+    /// Why it has no answer, if it has failed: for good, or until it fits.
+    pub fn present_failure(&self) -> Option<&str> {
+        let gap = if let Some((_, Verdict::Gap { reason, .. })) = &self.verdict { Some(reason) } else { None };
+        self.failure.as_ref().or(gap).map(String::as_str)
+    }
 }
 
 /// All that the registry knows of a query.

@@ -3,7 +3,7 @@
 use cutwater_datalog::shape::Text;
 use cutwater_engine::Patience;
 use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
-use cutwater_protocol::{Cut, Marks, QueryId};
+use cutwater_protocol::{Cut, Marks, QueryId, log::Verdict};
 use cutwater_rows::Sign;
 use cutwater_store::parallel::Parallelism;
 use cutwater_stream::Delta;
@@ -36,6 +36,7 @@ impl Tenants {
                 self.revisions.push(delta.cut, revision);
                 self.ingest_registry(origin, delta);
                 self.fail_broken();
+                self.trials.hasten();
             }
             Ingested::ViewOpened { view, is_public } => self.backlog.add_view(view, is_public),
             Ingested::View(view, cut, update) => self.ingest_view(view, cut, update),
@@ -154,6 +155,7 @@ impl Tenants {
             let quotas = self.revisions.quotas(name, cut);
             tenant.note_departure(id, cut, quotas, self.revisions.network(), &self.backlog);
         }
+        let earlier_events = self.events.len();
         let ended = match (sign, about, tenant.queries.get_mut(&id)) {
             (Sign::Insert, QueryAttribute::Registered { text, .. }, _) => {
                 if name != Shard::OPERATOR {
@@ -183,6 +185,14 @@ impl Tenants {
                 tenant.end(id, Some(reason), &mut self.history)
             }
             (Sign::Insert, QueryAttribute::Failed(reason), _) => tenant.end(id, Some(reason), &mut self.history),
+            (Sign::Insert, QueryAttribute::Gap(number, first, reason), _) => {
+                tenant.obey(id, number, Verdict::Gap { first, reason: reason.to_owned() }, cut, &mut self.events);
+                false
+            }
+            (Sign::Insert, QueryAttribute::Fits(number, work), _) => {
+                tenant.obey(id, number, Verdict::Fits { work }, cut, &mut self.events);
+                false
+            }
             (_, _, Some(query)) => {
                 query.apply_attribute(sign, about);
                 self.events.extend((about == QueryAttribute::Deleted).then_some(TenantEvent::Deleted(id)));
@@ -206,10 +216,8 @@ impl Tenants {
             }
             (_, _, None) => false,
         };
-        if ended {
-            self.events.push(TenantEvent::Ended(id));
-            self.reconcile_fork(owner, self.events.len() - 1);
-        }
+        self.events.extend(ended.then_some(TenantEvent::Ended(id)));
+        self.reconcile_fork(owner, earlier_events);
     }
 
     /// The floor is to rise to `seal`, once the pins below it are archived. The registry says so at `cut`.

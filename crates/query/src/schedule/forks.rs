@@ -187,7 +187,7 @@ impl Tenants {
                 }
             }
             if has_lost_any {
-                self.schedule(id.fork());
+                self.route_reads(id);
             }
             return;
         }

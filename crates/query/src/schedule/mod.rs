@@ -18,6 +18,7 @@ mod forks;
 mod lag;
 mod pool;
 mod starvation;
+mod trials;
 mod upkeep;
 
 use std::{
@@ -36,7 +37,7 @@ use cutwater_topology::{Catalog, Limits, QuotaTable, ViewId};
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
 
-use self::{forks::Forks, pool::WorkerPool, upkeep::Upkeep};
+use self::{forks::Forks, pool::WorkerPool, trials::Trials, upkeep::Upkeep};
 use crate::{
     backlog::{Backlog, Upstream},
     events::{Pin, ReadRequest, Requester, SavedAnswer, TenantEvent},
@@ -89,6 +90,7 @@ pub(crate) struct Tenants {
     /// Samples of the registry's cut, and the one that is `IN_STEP` old.
     registry_samples: (LagLimit, Cut),
     upkeep: Upkeep,
+    trials: Trials,
 }
 
 impl Tenants {
@@ -116,6 +118,7 @@ impl Tenants {
             throttled: BTreeSet::new(),
             registry_samples: (LagLimit::new(IN_STEP), Cut(0)),
             upkeep: Upkeep::default(),
+            trials: Trials::default(),
         }
     }
 
@@ -169,11 +172,12 @@ impl Tenants {
         self.foremost(id, queries).cut
     }
 
-    /// The cut that each of a tenant's queries has reached, unless they may differ: for a fork, or for a gap.
+    /// The cut that each of a tenant's queries has reached, unless they may differ: for a fork, or for a view's gap.
     pub(crate) fn cut_of_all_queries(&mut self, id: TenantId) -> Option<Cut> {
         let tenant = self.tenants.get_mut(&id)?;
         tenant.catch_up(&self.backlog);
-        (!tenant.has_gaps() && !self.forks.all.contains_key(&id.fork())).then_some(tenant.cut)
+        let has_gaps = tenant.has_gaps() && !self.backlog.gaps.is_empty();
+        (!has_gaps && !self.forks.all.contains_key(&id.fork())).then_some(tenant.cut)
     }
 
     /// The tenants and forks that have work to do or wait for some, perhaps twice. All others have come as far as the slowest stream.
@@ -186,7 +190,7 @@ impl Tenants {
         self.run_queue.iter().chain(&self.throttled).copied().chain(self.pool.tenants())
     }
 
-    /// Whether the cut of the slowest stream is recent, and every query of a tenant that has reached it has an answer there.
+    /// Whether the cut of the slowest stream is recent, and no view has a gap.
     pub(crate) fn are_in_step(&self, slowest: Cut) -> bool {
         slowest >= self.registry_samples.1 && self.backlog.gaps.is_empty() && self.forks.all.is_empty()
     }
@@ -312,6 +316,7 @@ impl Tenants {
             self.round -= 1;
             self.step(id)?;
         }
+        self.poll_trials(io);
         Ok(self.pool.start(io, deferral))
     }
 
@@ -394,6 +399,7 @@ impl Tenants {
     /// Publishes the results of a task. If it has more than so many diffs, the rest wait for the next poll.
     fn publish(&mut self, mut task: Task, diffs: usize) -> io::Result<()> {
         let (id, forked) = (task.tenant, task.output.fork.take());
+        self.trials.prepared.extend(task.output.trial.take().map(|trial| (id, *trial)));
         let tenant = find(&mut self.tenants, &mut self.forks, id).expect("a tenant is not removed during its task");
         let (before, earlier_events) = (self.history.diffs.resident(), self.events.len());
         let size = self.history.diffs.size();

@@ -25,7 +25,7 @@ pub(super) struct Upkeep {
     /// The tenants whose history may be beyond their quota.
     long_histories: BTreeSet<TenantId>,
     /// Those that have had gaps or archived waits at their last review, or since.
-    with_gaps: BTreeSet<TenantId>,
+    pub(super) with_gaps: BTreeSet<TenantId>,
     /// Those that keep answers in order, for pages.
     pub(super) with_orders: BTreeSet<TenantId>,
 }
@@ -120,6 +120,7 @@ impl Tenants {
     pub(crate) fn maintain(&mut self, io: &mut dyn Io) -> io::Result<()> {
         self.backlog.spool.age();
         self.retire_orders(io);
+        self.review_trials(io.now());
         // What is kept for slow readers, and for those that wait for a gap to end, must not hold anybody else back.
         if self.history.lacks_room()? {
             for tenant in self.tenants.values_mut() {

@@ -196,7 +196,8 @@ impl GatewayLink {
         let mut considered = self.unsettled.len();
         self.unsettled.retain(|&id| {
             let Some(watch) = watches.get_mut(&WatchKey { link, id }) else { return false };
-            watch.is_listed = !watch.is_settled();
+            // One of its queries may be in a gap though no view is.
+            watch.is_listed = !watch.is_settled() || watch.has_gaps;
             watch.is_listed
         });
         let mut singled_out = self.unsettled.clone();

@@ -156,7 +156,7 @@ impl Watches {
         });
     }
 
-    /// A query has been deleted or given up.
+    /// A query has been deleted or has failed.
     pub(crate) fn ended(&mut self, io: &mut dyn Io, query: QueryId, tenants: &mut Tenants) {
         let mut keys = Vec::new();
         self.subscribers.for_each(query, |key, _| keys.push(key));
@@ -220,8 +220,7 @@ impl Watches {
     }
 
     fn tell_of_gap(&mut self, io: &mut dyn Io, key: WatchKey, tenants: &Tenants) {
-        if let Some(since) = self.watches.get_mut(&key).and_then(|watch| watch.take_open_gap(tenants)) {
-            let obstacle = self.watches[&key].obstacle(since, tenants);
+        if let Some((since, obstacle)) = self.watches.get_mut(&key).and_then(|watch| watch.take_open_gap(tenants)) {
             self.gateway(key).send(io, Reply::Suspended(key.id, since, obstacle));
         }
     }

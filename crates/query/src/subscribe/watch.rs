@@ -20,7 +20,7 @@ use bytes::{Buf, Bytes};
 use cutwater_history::EntryId;
 use cutwater_protocol::{
     BehindFrom, Cut, CutRange, Gaps, QueryId, StreamGaps,
-    watch::{EndReason, PIECE_BYTES, Piece, PieceKind, RowRun, Span, Start, Subscription},
+    watch::{EndReason, Obstacle, PIECE_BYTES, Piece, PieceKind, RowRun, Span, Start, Subscription},
 };
 use cutwater_rows::{Changes, Expander, Sign, packed};
 use cutwater_runtime::Instant;
@@ -54,9 +54,9 @@ pub(crate) struct Watch {
     /// Whether those have to be looked up in the history, which may take a read of the disk for each query.
     is_stale: bool,
     /// Whether its queries had any gaps when it last looked for an event.
-    has_gaps: bool,
-    /// The first cut of the last gap of which it has told.
-    told_gap: Option<Cut>,
+    pub(super) has_gaps: bool,
+    /// The first cut of the last gap of which it has told, and the query whose failure it has named.
+    told_gap: Option<(Cut, Option<usize>)>,
     pub(super) progress: Duration,
     min_piece_bytes: usize,
     pub(crate) start: Start,
@@ -195,6 +195,13 @@ impl Watch {
         }
         let since = queries.iter().map(|query| query.since).max().unwrap_or_default();
         let mut first = since.max(subscription.not_before).max(span.first.unwrap_or_default());
+        if subscription.span.is_none()
+            && matches!(subscription.start, Start::Snapshot | Start::Answer | Start::StaleAnswer)
+        {
+            // Its client may know that a query has come back, which no cut before that shows.
+            let verdicts = &tenants.get(tenant).expect("just found").verdicts;
+            first = subscription.queries.iter().map(|&query| verdicts.last_bound(query)).fold(first, Cut::max);
+        }
         // A first read waits out any gap. Only at the span's end is it known whether that outlasts the span.
         let may_read = span.until.is_none_or(|until| until <= reached.next());
         let (from, is_cursor) =
@@ -378,9 +385,20 @@ impl Watch {
         self.has_gaps && self.is_current && matches!(self.state, State::Following)
     }
 
-    /// The first cut of its open gap, once for each.
-    pub(super) fn take_open_gap(&mut self, tenants: &Tenants) -> Option<Cut> {
-        self.gaps(tenants).open_since().filter(|&since| self.told_gap.replace(since) != Some(since))
+    /// The first cut of its open gap and why it waits, once for each. Only the registry's word counts for a query's failure.
+    pub(super) fn take_open_gap(&mut self, tenants: &Tenants) -> Option<(Cut, Option<(usize, Obstacle)>)> {
+        let (since, tenant) = (self.gaps(tenants).open_since()?, tenants.get(self.tenant)?);
+        let judged = self.queries.iter().enumerate().filter(|&(_, &id)| tenant.verdicts.is_in_gap(id, tenant.cut));
+        let mut failures = judged.map(|(index, &id)| Some((index, tenant.verdicts.logged_failure(id)?))).peekable();
+        let failure = match failures.peek() {
+            Some(_) => Some(failures.flatten().next().filter(|_| self.span.is_some())?),
+            None => None,
+        };
+        let told = (since, failure.map(|(index, _)| index));
+        (self.told_gap.replace(told) != Some(told)).then(|| match failure {
+            Some((index, reason)) => (since, Some((index, Obstacle::Failed(reason.to_owned())))),
+            None => (since, self.obstacle(since, tenants).map(|(index, why)| (index, Obstacle::NotPartial(why)))),
+        })
     }
 
     /// The next thing to send, as far as its credit allows.
@@ -586,7 +604,10 @@ fn live<'a>(
     let find = |(index, &query)| match tenants.query(tenant, query).filter(|it| takes_ended || !it.is_deleted) {
         None => Err(EndReason::Deleted(index)),
         Some(Query { failure: Some(reason), .. }) if !takes_ended => Err(EndReason::Failed(index, reason.clone())),
-        Some(query) => Ok(query),
+        Some(found) => match tenants.get(tenant).and_then(|tenant| tenant.verdicts.failure(query)) {
+            Some(reason) if !takes_ended => Err(EndReason::Failed(index, reason.to_owned())),
+            _ => Ok(found),
+        },
     };
     queries.iter().enumerate().map(find).collect()
 }

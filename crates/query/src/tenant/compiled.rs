@@ -10,12 +10,22 @@ use cutwater_engine::{OverBudget, Patience};
 use cutwater_plan::{Expression, Literal, preserved::Preserved};
 use cutwater_protocol::{QueryId, Tenants};
 use cutwater_tenant::{Basis, Rules, Tenant as Engine};
-use cutwater_topology::{Audience, Network, Quota, ViewId};
+use cutwater_topology::{Audience, Network, Quota, QuotaExceeded, Quotas, ViewId};
 
-/// Why a query has to end.
+/// Why a query cannot be evaluated.
 pub(crate) enum Failure {
     Quota(Quota),
     Other(String),
+}
+
+impl Failure {
+    /// What its tenant is told.
+    pub(super) fn describe(self, quotas: Quotas) -> String {
+        match self {
+            Failure::Quota(quota) => QuotaExceeded { quota, limit: quotas.get(quota) }.to_string(),
+            Failure::Other(reason) => reason,
+        }
+    }
 }
 
 /// Compiles the queries of one revision and shard.

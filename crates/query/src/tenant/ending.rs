@@ -1,4 +1,4 @@
-//! How a query ends: by its deletion, or by a failure.
+//! How a query ends: by its deletion, or by a failure for good, as when a revision has broken it.
 //!
 //! As a rule neither waits for its cut. Nobody may read the query any more, so a replay skips it (see `departure`). But the readers of a named
 //! subscription get every diff before a failure. So the registry names the last cut at which such a query has an answer, and a copy that
@@ -72,6 +72,7 @@ impl Tenant {
         }
         self.unread_views.extract_if((id, ViewId(0))..=(id, ViewId(usize::MAX)), |_| true).for_each(drop);
         self.suspensions.end(id, last_answered);
+        self.verdicts.forget(id);
         self.removed.push(id);
         if !self.id.is_fork() && last_answered.is_none() {
             history.diffs.remove(id);

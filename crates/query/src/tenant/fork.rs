@@ -64,6 +64,9 @@ impl Tenant {
         }
         for (&id, query) in self.queries.iter().filter(|&(&id, _)| !self.query_reads(id, &without)) {
             let Some(text) = query.text.clone().filter(|_| query.last_answered.is_none()) else { continue };
+            if self.verdicts.is_in_gap(id, self.cut) || self.verdicts.last_bound(id) > self.cut {
+                continue;
+            }
             let start = query.registered.max(self.cut);
             let restored = (query.registered <= self.cut).then_some(Basis::Passed).or(text.restored);
             // A query that leaves the fork goes on in its tenant.

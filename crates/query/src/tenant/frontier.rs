@@ -123,6 +123,10 @@ impl Tenant {
             input.mode = Mode::Fork(Box::new(self.fork_input(without, backlog)));
             return self.lend_engine(backlog, input, output);
         }
+        if let Some(wanted) = self.to_try.take() {
+            input.mode = Mode::Trial(Box::new(self.plan_trial(wanted, backlog, &mut input)));
+            return self.lend_engine(backlog, input, output);
+        }
         let is_commit_due = !self.removed.is_empty() || pending.is_some_and(|it| it <= limit);
         let has_own_work = is_commit_due && self.staged_ahead <= Some(limit) || !self.uncompiled.is_empty();
         if !(std::mem::take(&mut self.has_read_pages) && has_own_work) {
@@ -327,7 +331,9 @@ impl Tenant {
             let (gaps, cut) = (self.suspensions.gaps_of(ids), first.max(not_before));
             let cut = match (&request, requester) {
                 (ReadRequest::Latest(_), _) => Some(gaps.last_outside(cut)).filter(|&cut| cut >= first),
-                (ReadRequest::Page(..), _) => Some(cut).filter(|&cut| !gaps.contains(cut)),
+                (ReadRequest::Page(..), _) => Some(cut)
+                    .filter(|_| !self.suspensions.answers.contains_key(&ids[0]))
+                    .filter(|&cut| !gaps.contains(cut)),
                 // Only an evaluator that has missed a gap can have served such a cursor.
                 (_, Requester::Save(pin)) if self.suspensions.marks_at(pin.query, requested) == Marks::All => {
                     self.give_up(pin, Refusal::Final);

@@ -1,12 +1,12 @@
 //! What a manifest keeps of a tenant's queries, and how they get that back.
 
 use cutwater_history::{History, Kept, KeptQuery};
-use cutwater_protocol::{Cut, QueryId};
+use cutwater_protocol::{Cut, Marks, QueryId};
 
 use super::Tenant;
 
 impl Tenant {
-    /// Adds the queries that it had at a cut that it has passed. Fails if one was suspended there, and has resumed since.
+    /// Adds the queries that it had at a cut that it has passed. Fails if one was suspended there, and has resumed or lost its last answer since.
     pub(crate) fn keep(&self, cut: Cut, kept: &mut Kept) -> Option<()> {
         for (&id, query) in self.queries.iter().filter(|(_, query)| query.registered <= cut) {
             match (&query.failure, query.last_answered) {
@@ -19,6 +19,12 @@ impl Tenant {
             kept.queries.push(KeptQuery { id, first_cut: query.first_cut, since, trimmed });
             if query.since <= cut {
                 self.suspensions.keep(id, cut, kept)?;
+                let is_suspended = self.suspensions.marks_at(id, cut) == Marks::All;
+                if let Some(judged) = self.verdicts.queries.get(&id).filter(|_| is_suspended) {
+                    let first = judged.gaps.contains(cut).then(|| judged.gaps.last_outside(cut).next());
+                    kept.verdicts.extend(first.map(|first| (id, first)));
+                    (judged.emptied <= cut).then_some(())?;
+                }
             }
         }
         Some(())
@@ -30,6 +36,7 @@ impl Tenant {
         let Some((query, found)) = self.queries.get_mut(&id).zip(kept.query(id)) else { return };
         KeptQuery { id: _, first_cut: query.first_cut, since: query.since, trimmed: query.trimmed } = found;
         self.suspensions.restore(id, kept);
+        kept.verdicts.remove(&id).inspect(|&first| self.verdicts.restore(id, first, query.registered));
         if let Some((last, reason)) = kept.failures.remove(&id) {
             self.end_after(id, last, Some(&reason), history);
         }

@@ -26,6 +26,8 @@ mod state;
 mod suspension;
 mod switch;
 mod task;
+mod trial;
+mod verdicts;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -43,7 +45,7 @@ use indexmap::IndexMap;
 
 use self::{
     compiled::CompiledQuery, departure::Departures, frontier::Skip, retention::Trim, state::State,
-    suspension::Suspensions,
+    suspension::Suspensions, verdicts::Verdicts,
 };
 use crate::{
     backlog::{Backlog, Partition, QueueKey, Upstream},
@@ -65,6 +67,7 @@ pub(crate) use self::{
     query::Query,
     suspension::marks_for,
     task::Task,
+    trial::{Candidate, Finding, Trial},
 };
 
 /// Requests by the cut that each waits for.
@@ -102,6 +105,9 @@ pub(crate) struct Tenant {
     /// Whether its last task was for pages.
     has_read_pages: bool,
     pub(crate) suspensions: Suspensions,
+    pub(crate) verdicts: Verdicts,
+    /// If some queries are to have a trial, those, each with its quotas of work.
+    pub(crate) to_try: Option<Vec<(QueryId, u64)>>,
     pub(crate) pins: Pins,
     /// What its quota of history is to take once some pins are archived.
     trim: Option<Box<Trim>>,
@@ -187,6 +193,8 @@ impl Tenant {
             lists: None,
             has_read_pages: false,
             suspensions: Suspensions::default(),
+            verdicts: Verdicts::default(),
+            to_try: None,
             pins: Pins::default(),
             trim: None,
             public_cuts: None,
@@ -229,7 +237,7 @@ impl Tenant {
         self.queries.get(&id).is_none_or(|query| !self.uncompiled.contains_key(&(query.registered, id)))
     }
 
-    /// A query, unless it has been deleted or given up.
+    /// A query, unless it has been deleted or has failed for good.
     pub(crate) fn live(&self, query: QueryId) -> Option<&Query> {
         self.queries.get(&query).map(Box::as_ref).filter(|query| query.failure.is_none())
     }

@@ -6,7 +6,7 @@ use cutwater_protocol::Cut;
 use cutwater_tenant::{Basis, Tenant as Engine};
 use cutwater_topology::ViewId;
 
-use super::switch::Switch;
+use super::{switch::Switch, trial::Trial};
 use crate::spool::SpoolReader;
 
 #[derive(Default)]
@@ -22,6 +22,8 @@ pub(crate) enum Mode {
     Switch(Box<Switch>),
     /// It makes the engine of a fork, and applies nothing.
     Fork(Box<ForkInput>),
+    /// It copies the views for a trial, and applies nothing.
+    Trial(Box<Trial>),
 }
 
 impl Mode {

@@ -2,7 +2,7 @@
 //!
 //! An *ack* is a query's acknowledged cursor, or a subscription's. The registry knows of it, and drops its answer when it moves.
 //!
-//! A *wait* is the last cut before a gap. It pins all the tenant's queries, as a watch waits there if any of its own has the gap. Those that do
+//! A *wait* is the last cut before a gap, other than that of a tenant's [verdict](super::verdicts). It pins all the tenant's queries, as a watch waits there if any of its own has the gap. Those that do
 //! go first, since every reader that waits has one of them and the quota may not do for all. A wait is over once the floor is at a cut from
 //! which its readers could go on, unless an ack lies within a tenant's gap after it.
 //!
@@ -52,7 +52,7 @@ impl Pins {
 impl Tenant {
     /// The cuts of its waits, from one on.
     pub(super) fn waits(&self, from: Cut) -> BTreeSet<Cut> {
-        let cuts = self.suspensions.cuts_before_gaps();
+        let cuts = self.cuts_before_gaps();
         cuts.filter(|&(id, cut)| cut >= from && self.has_answer(id, cut, from)).map(|(_, cut)| cut).collect()
     }
 
@@ -131,6 +131,7 @@ impl Tenant {
                 events.push(TenantEvent::WaitOver { tenant: self.id, cut, unless_sealed: true });
             }
         }
+        let known = BTreeSet::from_iter(self.cuts_before_gaps().map(|(_, cut)| cut));
         let (is_operator, pins) = (self.is_operator(), &mut self.pins);
         pins.refused.retain(|&(cut, _), _| cut >= floor);
         pins.retried.retain(|&cut| cut >= floor);
@@ -139,7 +140,6 @@ impl Tenant {
             pins.refused.retain(|&(cut, _), &mut refusal| (cut, refusal) != (floor, Refusal::NoRoom));
         }
         // A partial watch names them for as long as the history has the gap.
-        let known = BTreeSet::from_iter(self.suspensions.cuts_before_gaps().map(|(_, cut)| cut));
         pins.positions.retain(|cut, read| waits.contains(cut) || read.is_some() && known.contains(cut));
         waits.iter().filter(|_| is_operator).for_each(|&cut| _ = pins.positions.entry(cut).or_default());
 
@@ -199,7 +199,8 @@ impl Tenant {
             let noted = saved.and_then(|saved| saved.lacks.clone());
             let lacks = noted.unwrap_or_else(|| gaps.tenants_at(cut));
             gaps.tenants.retain(|tenant, _| !lacks.contains(tenant));
-            Some(gaps.any()).filter(|own| !own.contains(cut) || saved.is_some())
+            let own = Some(gaps.any()).filter(|own| !own.contains(cut) || saved.is_some())?;
+            Some(self.pinning_gaps(id, own))
         });
         let gaps = gaps.fold(Gaps::default(), |all, own| all.union(&own));
         gaps.first_outside(cut.next().max(floor)).filter(|&end| end <= self.cut)

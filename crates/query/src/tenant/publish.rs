@@ -14,7 +14,7 @@ use cutwater_history::{
     prefetch::{BATCH_DIFFS, likely_values, prefetch},
 };
 use cutwater_protocol::{Cut, QueryId, catalog::BrokenQueries};
-use cutwater_topology::{Network, QuotaExceeded, ViewId};
+use cutwater_topology::{Network, ViewId};
 use smallvec::SmallVec;
 
 use super::{
@@ -37,9 +37,14 @@ impl Tenant {
         events: &mut Vec<TenantEvent>,
     ) -> io::Result<()> {
         for (query, failure) in std::mem::take(&mut task.output.failures) {
-            // In any other mode the cuts before the commit have no diffs.
-            let at = task.output.failed_at.remove(&query).filter(|_| matches!(task.input.mode, Mode::Advance));
-            self.fail_query(query, at.map_or(self.cut, |cut| cut.previous().max(self.cut)), failure, history, events);
+            self.fail_query(query, self.cut, failure, history, events);
+        }
+        for (query, cut, failure) in std::mem::take(&mut task.output.judged) {
+            if !self.id.is_fork() {
+                self.judge(query, cut, failure.describe(self.quotas), events);
+            } else if self.end(query, None, history) {
+                events.push(TenantEvent::Ended(query));
+            }
         }
         events.extend(task.output.read_results.drain(..).map(TenantEvent::ReadCompleted));
         self.cache_answers(&mut task);
@@ -58,6 +63,7 @@ impl Tenant {
         self.finish_pages(input.cut, input.pages, events);
         self.record(usize::MAX, &mut output.diffs, history, events);
         let has_skipped = matches!(input.mode, Mode::Skip(..));
+        let verdicts = input.mode.switch().map(|switch| switch.verdicts.clone()).unwrap_or_default();
         if let Mode::Skip(_, Some(switch)) | Mode::Switch(switch) = input.mode {
             self.finish_switch(output.reached, *switch, events);
         }
@@ -68,6 +74,8 @@ impl Tenant {
                 events.push(TenantEvent::Changed(id));
             }
         }
+        self.suspend_judged(output.left, output.reached, history, events);
+        self.pass_verdicts(output.reached, verdicts);
         self.drop_applied(output.reached, backlog)?;
         self.cut = self.cut.max(output.reached);
         self.staged_ahead.take_if(|cut| *cut <= output.reached);
@@ -170,7 +178,7 @@ impl Tenant {
         }
     }
 
-    /// Fails a query that is still live, and emits the events that tell the registry and its watches why.
+    /// Fails a query for good if it is still live, and emits the events that tell the registry and its watches why.
     fn fail_query(
         &mut self,
         query: QueryId,
@@ -179,10 +187,7 @@ impl Tenant {
         history: &mut History,
         events: &mut Vec<TenantEvent>,
     ) {
-        let reason = match failure {
-            Failure::Quota(quota) => QuotaExceeded { quota, limit: self.quotas.get(quota) }.to_string(),
-            Failure::Other(reason) => reason,
-        };
+        let reason = failure.describe(self.quotas);
         if self.end_after(query, reached, Some(&reason), history) {
             let (tenant, last_answered) = (self.name.clone(), self.queries[&query].last_answered);
             events.extend([TenantEvent::Ended(query), TenantEvent::Failed { tenant, query, reason, last_answered }]);

@@ -26,18 +26,24 @@ impl Tenant {
         // The diffs that a fork has made stay until the tenant has come to them.
         let floor = history.floor.min(self.cut);
         // A watch crosses the gaps of all its queries as one, so a short gap stays for as long as any that overlaps it.
-        let floor = self.suspensions.all_gaps().last_outside(floor);
-        self.drop_history(floor, unsent, history);
+        let floor = self.all_gaps().last_outside(floor);
+        // The gap of a tenant's verdict keeps only its own query's history.
+        let judged = self.verdicts.queries.iter().map(|(&id, judged)| (id, judged.gaps.last_outside(floor)));
+        let judged = BTreeMap::from_iter(judged);
+        self.drop_history(floor, &[unsent, &judged], history);
     }
 
     /// Drops all that the floor has passed. A watch that needed any of it resumes from saved answers, if there are some.
     pub(crate) fn make_room(&mut self, history: &mut History) {
-        self.drop_history(history.floor.min(self.cut), &BTreeMap::new(), history);
+        self.drop_history(history.floor.min(self.cut), &[], history);
     }
 
-    fn drop_history(&mut self, floor: Cut, unsent: &BTreeMap<QueryId, Cut>, history: &mut History) {
+    fn drop_history(&mut self, floor: Cut, needed: &[&BTreeMap<QueryId, Cut>], history: &mut History) {
         for (&id, query) in &mut self.queries {
-            let through = unsent.get(&id).copied().into_iter().chain(query.savable()).fold(floor, Cut::min);
+            let through =
+                needed.iter().filter_map(|cuts| cuts.get(&id).copied()).chain(query.savable()).fold(floor, Cut::min);
+            let judged = self.verdicts.queries.get_mut(&id);
+            judged.into_iter().for_each(|judged| _ = judged.gaps.forget_through(through.min(self.cut.previous())));
             // The end of a gap is a diff, even if it has no rows.
             let lost = history.diffs.drop_through(id, through).max(self.suspensions.forget_gaps(id, through));
             query.since = query.since.max(lost.unwrap_or_default());

@@ -1,8 +1,10 @@
 //! Suspends the queries that read a view while that is in a gap, so that the rest of their tenant's go on.
 //!
-//! A view lacks rows within a gap, and no query is evaluated over that: it could exceed a quota, and fail for good. So at a
+//! A view lacks rows within a gap, and no query is evaluated over that: it could exceed a quota, and fail. So at a
 //! gap's first cut such a query leaves the engine, and its last answer is kept. At the gap's end it starts again from
 //! scratch, and the difference from that answer is its one diff. A query that starts within a gap has kept no rows.
+//!
+//! A query that has failed is suspended in the same way, by a [verdict](super::verdicts).
 //!
 //! An operator's query that keeps tenants apart is not suspended for the gaps of single tenants. At either end of one it starts again from
 //! scratch, without the tenants that any of its views lacks. So their rows leave its answer and come back, and it has their gaps as its own.
@@ -84,17 +86,11 @@ impl Suspensions {
         self.gaps.get(&query).map_or(through, |gaps| gaps.all.last_outside(through))
     }
 
-    /// The cuts at which any query has none.
-    pub(super) fn all_gaps(&self) -> Gaps {
-        self.gaps.values().fold(Gaps::default(), |all, gaps| all.union(&gaps.any()))
-    }
-
-    /// For each gap of each query, the last cut before it.
-    pub(super) fn cuts_before_gaps(&self) -> impl Iterator<Item = (QueryId, Cut)> {
-        self.gaps.iter().flat_map(|(&id, gaps)| {
-            let each = gaps.tenants.values().chain([&gaps.all]).flat_map(Gaps::iter);
-            each.map(move |(first, _)| (id, first.previous())).filter(|&(_, before)| !gaps.all.contains(before))
-        })
+    /// Takes a query that has left the engine at a cut.
+    pub(super) fn suspend(&mut self, query: QueryId, cut: Cut, last_answer: Arc<Changes>) {
+        self.answers.insert(query, last_answer);
+        self.gaps.entry(query).or_default().set(cut, &Marks::All);
+        self.without.remove(&query);
     }
 
     /// Forgets the gaps of a query that have ended by a cut, and returns where the last of them did.
@@ -165,6 +161,21 @@ impl Tenant {
         !self.suspensions.gaps.is_empty() || self.pins.are_saved
     }
 
+    /// The cuts at which any query has such a gap that all answers are kept.
+    pub(super) fn all_gaps(&self) -> Gaps {
+        let each = self.suspensions.gaps.iter().map(|(&id, gaps)| self.pinning_gaps(id, gaps.any()));
+        each.fold(Gaps::default(), |all, gaps| all.union(&gaps))
+    }
+
+    /// For each such gap of each query, the last cut before it.
+    pub(super) fn cuts_before_gaps(&self) -> impl Iterator<Item = (QueryId, Cut)> {
+        self.suspensions.gaps.iter().flat_map(move |(&id, gaps)| {
+            let firsts = gaps.tenants.values().chain([&gaps.all]).flat_map(Gaps::iter).map(|(first, _)| first);
+            let firsts = firsts.filter(move |&first| self.is_operator() || !self.verdicts.is_in_gap(id, first));
+            firsts.map(move |first| (id, first.previous())).filter(|&(_, before)| !gaps.all.contains(before))
+        })
+    }
+
     /// What is to be said of a query, if it would wait with any tenant of a program that does not.
     pub(crate) fn why_waits(&self, query: QueryId, network: &Network) -> Option<String> {
         let mut views = self.views_of(&[query]).into_iter().filter_map(|view| network.views.get(&view));
@@ -176,7 +187,7 @@ impl Tenant {
 
     /// The next cut at which a query may have to be suspended or resumed.
     pub(super) fn next_switch(&self, backlog: &Backlog) -> Option<Cut> {
-        let mut next = None;
+        let mut next = self.verdicts.due.keys().next().map(|&(cut, _)| cut.max(self.cut.next()));
         for (view, gaps) in &backlog.gaps {
             let Some(readers) = self.views.get(view).map(|state| &state.readers) else { continue };
             let Some(&(first, _)) = readers.first() else { continue };
@@ -203,12 +214,19 @@ impl Tenant {
             }
         }
         let mut switch = Switch::default();
+        for (&(at, id), &work) in self.verdicts.due.range(..=(cut, QueryId(u64::MAX))) {
+            switch.verdicts.push((at, id));
+            switch.tried.extend(work.map(|work| (id, work)));
+            marked.extend(self.verdicts.is_in_gap(id, cut).then_some((id, Marks::All)));
+        }
         for (id, marks) in marked {
-            let (query, last) = (&self.queries[&id], answers.get(&id));
+            let (query, last, is_judged) = (&self.queries[&id], answers.get(&id), self.verdicts.is_in_gap(id, cut));
+            let marks = if is_judged { Marks::All } else { marks };
             let lacks = Some(marks.tenants()).filter(|tenants| !tenants.is_empty());
             let restarts = lacks != without.get(&id) && !self.unstarted.contains_key(&(query.registered, id));
             if last.is_none() && (marks == Marks::All || restarts) {
                 switch.suspended.insert(id, Arc::default());
+                switch.judged.extend((is_judged && !self.suspensions.restored.contains_key(&id)).then_some(id));
             }
             if marks != Marks::All && (last.is_some() || restarts) {
                 let text = query.text.clone().expect("a live query has rules");
@@ -228,8 +246,7 @@ impl Tenant {
                 if let Some(last) = restored.remove(&id) {
                     (query.answer_bytes, answer) = (last.size(), last);
                 }
-                self.suspensions.answers.insert(id, answer);
-                self.suspensions.gaps.entry(id).or_default().set(cut, &Marks::All);
+                self.suspensions.suspend(id, cut, answer);
                 events.push(TenantEvent::Changed(id));
             }
         }

@@ -21,6 +21,12 @@ pub(crate) struct Switch {
     pub(super) resumed: BTreeMap<QueryId, (QueryText, Arc<Changes>)>,
     /// The tenants that each query is to be without, if any. It may also start at this cut, or just go on.
     pub(super) without: BTreeMap<QueryId, Tenants>,
+    /// The ends of [verdicts' gaps](super::verdicts) that it comes to.
+    pub(super) verdicts: Vec<(Cut, QueryId)>,
+    /// The queries that are suspended for one of those.
+    pub(super) judged: Vec<QueryId>,
+    /// For each query that comes back from one, the work of its trial.
+    pub(super) tried: BTreeMap<QueryId, u64>,
 }
 
 impl Switch {
@@ -34,10 +40,9 @@ impl Switch {
             *answer = Arc::new(engine.answer(query));
             self.resumed.entry(query).and_modify(|(_, last)| *last = answer.clone());
         }
-        engine.suspend(self.suspended.keys().copied());
+        self.suspended.keys().for_each(|&query| engine.remove(query));
         for (&query, (text, _)) in &self.resumed {
-            let is_seen = engine.has_suspended(query) || text.restored.is_none();
-            let basis = if is_seen { Basis::Merged } else { Basis::Unseen };
+            let basis = self.tried.get(&query).map_or(Basis::Merged, |&work| Basis::Tried(work));
             // Its plan has been counted all along.
             match text.compile(usize::MAX) {
                 Ok(compiled) => compiled.start(engine, query, Some(basis), self.without.get(&query)),
@@ -51,9 +56,11 @@ impl Switch {
         self.suspended.get(&query)
     }
 
-    /// A query has ended, and must not come back.
-    pub(super) fn forget(&mut self, query: QueryId) {
-        self.resumed.remove(&query);
+    /// A query has ended or failed, and takes no further part. Gives its last answer if it was to come back.
+    pub(super) fn forget(&mut self, query: QueryId) -> Option<Arc<Changes>> {
+        self.judged.retain(|&other| other != query);
+        self.suspended.remove(&query);
+        self.resumed.remove(&query).map(|(_, last)| last)
     }
 
     pub(super) fn resumes(&self, query: QueryId) -> bool {

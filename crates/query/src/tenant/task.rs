@@ -28,6 +28,8 @@ use super::{
     lists::Lists,
     mode::Mode,
     pages::Pages,
+    trial::Trial,
+    verdicts::Leaving,
 };
 use crate::{
     backlog::Interests,
@@ -128,9 +130,13 @@ pub(crate) struct TaskOutput {
     pub(crate) read_results: Vec<ReadResult>,
     /// In the order of their cuts.
     pub(crate) diffs: VecDeque<Diff>,
+    /// The queries that cannot be compiled.
     pub(crate) failures: Vec<(QueryId, Failure)>,
-    /// For those of a commit, its cut.
-    pub(super) failed_at: BTreeMap<QueryId, Cut>,
+    /// Those that have failed in the engine, each with its first cut without an answer.
+    pub(super) judged: Vec<(QueryId, Cut, Failure)>,
+    /// The same with their last answers, and those that have been suspended for a verdict.
+    pub(super) left: Vec<Leaving>,
+    pub(crate) trial: Option<Box<Trial>>,
     /// The public views of which the tenant has begun to read further keys.
     pub(crate) views_with_new_keys: BTreeSet<ViewId>,
     /// The engine of a fork, and the views that it is without.
@@ -200,7 +206,7 @@ impl Task {
         self.input.texts.retain(|(query, _)| !queries.contains(query));
         self.input.starts.retain(|start| !queries.contains(&start.query));
         for query in queries {
-            self.input.mode.switch_mut().into_iter().for_each(|switch| switch.forget(query));
+            self.input.mode.switch_mut().into_iter().for_each(|switch| _ = switch.forget(query));
             self.engine.remove(query);
         }
     }
@@ -283,6 +289,12 @@ impl Task {
         }
         match self.input.mode {
             Mode::Fork(ref fork) => self.output.fork = Some((fork.copy_engine(&self.engine)?, fork.without.clone())),
+            Mode::Trial(_) => {
+                let Mode::Trial(mut trial) = std::mem::take(&mut self.input.mode) else { unreachable!() };
+                self.input.pin_public_views(self.input.cut)?;
+                trial.copy_views(&mut self.engine, &mut self.input);
+                self.output.trial = Some(trial);
+            }
             Mode::Stage(cut) => {
                 self.engine.set_replaying(cut <= self.input.replayed);
                 self.stage_rows(cut)?;
@@ -306,14 +318,21 @@ impl Task {
         Ok(true)
     }
 
-    /// A query that has failed has no answer in the engine, so it must end before the next read, commit or no commit.
+    /// A query that has failed has no answer in the engine, so that must be taken before the next read, commit or no commit.
     fn take_failures(&mut self) {
         self.engine.take_failures().into_iter().for_each(|(query, reason)| self.fail(query, reason.into()));
     }
 
     fn fail(&mut self, query: QueryId, failure: Failure) {
-        self.output.failures.push((query, failure));
-        self.output.failed_at.extend(self.staged.map(|cut| (query, cut)));
+        let cut = self.staged.unwrap_or_default().max(self.input.cut.next());
+        let lost = self.engine.take_lost_answer(query);
+        let last = self.input.mode.switch_mut().and_then(|switch| switch.forget(query));
+        self.output.left.push(Leaving::new(
+            query,
+            cut,
+            last.filter(|_| lost.is_empty()).unwrap_or_else(|| lost.into()),
+        ));
+        self.output.judged.push((query, cut, failure));
     }
 
     fn read_all(&mut self) -> io::Result<()> {
@@ -360,11 +379,13 @@ impl Task {
         }
         let diffs = self.output.diffs.iter().filter(|diff| diff.query == query).flat_map(|diff| diff.rows.to_lists());
         let mut later = diffs.chain(self.engine.unfinished_changes(query).iter().cloned()).peekable();
+        let left = self.output.left.iter().find(|left| left.query == query);
+        let latest = left.map_or_else(|| Arc::new(self.engine.answer(query)), |left| left.last_answer.clone());
         if later.peek().is_none() {
-            return Arc::new(self.engine.answer(query));
+            return latest;
         }
         let mut net = Tally::default();
-        net.add_all(&self.engine.answer(query));
+        net.add_all(&latest);
         later.for_each(|diff| net.subtract_all(&diff));
         Arc::new(rows_of_sign(&net, Sign::Insert))
     }
@@ -407,6 +428,8 @@ impl Task {
         input.pin_public_views(cut)?;
         engine.advance_public(cut.0);
         self.stage_rows(cut)?;
+        self.staged = Some(cut);
+        self.take_failures();
         let Task { engine, input, output, .. } = self;
         while let Some(QueryStart { query, compiled, .. }) = input.starts.pop_front_if(|start| start.cut <= cut) {
             let without = input.mode.switch().and_then(|switch| switch.without.get(&query));
@@ -416,7 +439,6 @@ impl Task {
         if let Some(switch) = input.mode.switch_mut() {
             switch.stage(engine, &mut output.failures);
         }
-        self.staged = Some(cut);
         Ok(self.staged)
     }
 
@@ -457,6 +479,9 @@ impl Task {
         }
         if let Some(switch) = self.input.mode.switch() {
             self.output.diffs.extend(switch.diffs(&self.engine, cut));
+            self.output
+                .left
+                .extend(switch.judged.iter().map(|&id| Leaving::new(id, cut, switch.suspended[&id].clone())));
         }
         self.output.views_with_new_keys.extend(self.interests.update(self.tenant, self.engine.take_interests()));
         self.starting.clear();
@@ -492,6 +517,7 @@ impl TaskInput {
             }
             Mode::Skip(..) => assert!(through > cut, "a skip goes forward"),
             Mode::Switch(_) => assert!(*through == cut.next(), "a switch has a cut of its own"),
+            Mode::Trial(_) => assert!(through == cut && changes.is_empty(), "a trial is at its tenant's cut"),
             Mode::Fork(_) => assert!(commits_nothing && changes.is_empty(), "a fork begins at its tenant's cut"),
         }
     }

@@ -6,7 +6,7 @@ use cutwater_log::{LogServer, Settings};
 use cutwater_log_client::Client;
 use cutwater_protocol::{
     Cut, QueryId,
-    log::{AnswerId, Command, Query, Registration, Reply, Request, Status, Tip, Transaction},
+    log::{AnswerId, Command, Query, Registration, Reply, Request, Status, Tip, Transaction, Verdict},
     watch::{PIECE_BYTES, Start, Subscription},
 };
 use cutwater_query::QueryEvaluator;
@@ -161,12 +161,24 @@ fn bulk(count: usize) -> Vec<String> {
 }
 
 #[test]
-fn a_query_that_is_given_up_is_logged_as_failed() {
+fn a_query_that_fails_is_logged_as_failed_until_it_fits() {
     let mut cluster =
         Cluster::new(".decl n(i: number)\nn(0) :- notes(_).\nn(i + 1) :- n(i).\nanswer(to_string(i)) :- n(i).");
-    assert_eq!(cluster.query().failure, None);
-    cluster.write(&[], &["x".into()]);
-    assert!(cluster.query().failure.unwrap().contains("quota `rows` of 10000"));
+    assert_eq!(cluster.query().present_failure(), None);
+    for number in [1, 3] {
+        cluster.write(&[], &["x".into()]);
+        cluster.world.run_for(Duration::from_secs(60));
+        assert!(cluster.query().present_failure().unwrap().contains("quota `rows` of 10000"));
+        assert_eq!(cluster.query().verdict.unwrap().0, number, "it has come back though it does not fit");
+
+        cluster.write(&["x".into()], &[]);
+        cluster.world.run_for(Duration::from_secs(20));
+        assert_eq!(cluster.query().present_failure(), None);
+        // That of a copy which comes late changes nothing.
+        let (id, verdict) = (cluster.query().id, Verdict::Gap { first: Some(Cut(1)), reason: "late".into() });
+        cluster.ask(Request::Change(Command::Judge { tenant: "ann".into(), id, number, verdict }));
+        assert_eq!(cluster.query().present_failure(), None);
+    }
 }
 
 #[test]

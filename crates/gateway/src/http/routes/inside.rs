@@ -192,7 +192,7 @@ impl PagedResponse for Listing {
         for RegisteredQuery { tenant, name, text, known, .. } in self.page.drain(..) {
             out.push(if std::mem::replace(&mut self.has_begun, true) { b',' } else { b'[' });
             let tenant = Some(tenant).filter(|tenant| tenant != Shard::OPERATOR);
-            put_json(out, &TenantQuery { tenant, name, text, failure: known.failure });
+            put_json(out, &TenantQuery { tenant, name, text, failure: known.present_failure().map(str::to_owned) });
         }
         if self.next.is_some() {
             return Step::NeedsPage;

@@ -57,7 +57,10 @@ const REPORTED: &[(&str, &str)] = &[
     ("busy_tenants", "Tenants that are in a query evaluator's pool for long evaluations."),
     ("queued_tenants", "Tenants that wait for one of a query evaluator's worker threads."),
     ("queries", "Queries on a query evaluator."),
-    ("suspended_queries", "Queries on a query evaluator that wait for a failed program."),
+    (
+        "suspended_queries",
+        "Queries on a query evaluator that wait for a failed program, or until they fit their quotas.",
+    ),
     ("watches", "Watches that gateways have open at a query evaluator."),
     ("forked_tenants", "Tenants whose other queries a query evaluator takes ahead of those that read a lagging view."),
     ("forks_total", "Forks of tenants that a query evaluator has made."),

@@ -430,6 +430,7 @@ mod tests {
                 failure: None,
                 acked_behind: Default::default(),
                 has_parameters: false,
+                verdict: None,
                 ended: None,
             },
         };

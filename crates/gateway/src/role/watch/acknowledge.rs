@@ -69,7 +69,8 @@ impl Ack {
         // The registry refuses the others without a change, or has none to make.
         let moving = queries.into_iter().flatten().filter(|&(_, acked)| acked < Some((cuts.epoch(), cut)));
         let live = moving.map(|(query, _)| query).filter(|query| query.failure.is_none());
-        live.filter(|query| query.views.iter().any(|view| reads_a_program(catalog, view))).map(|it| it.id).collect()
+        let has_gaps = |it: &&Query| it.verdict.is_some() || it.views.iter().any(|view| reads_a_program(catalog, view));
+        live.filter(has_gaps).map(|query| query.id).collect()
     }
 
     /// What the registry is asked. It needs its own position at the cut, to tell which queries there were.

@@ -23,7 +23,7 @@ impl WatchState {
         match ending {
             EndReason::InGap if is_check => Err(Refusal::new(
                 ErrorCode::CursorGone,
-                "one of the queries has no answer at this cursor, as a program that it reads had failed; acknowledge \
+                "one of the queries has no answer at this cursor, as it or a program that it reads had failed; acknowledge \
                  each query at a cursor of its own stream",
             )),
             EndReason::InGap if self.read.is_some() => Err(Refusal::new(

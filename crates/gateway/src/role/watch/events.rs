@@ -10,7 +10,7 @@ use std::{collections::BTreeSet, ops::ControlFlow, time::Duration};
 use cutwater_api::Waiting;
 use cutwater_protocol::{
     Cut, watch,
-    watch::{EndReason, Piece, PieceKind, Reached, Start},
+    watch::{EndReason, Obstacle, Piece, PieceKind, Reached, Start},
 };
 use cutwater_runtime::Instant;
 use cutwater_topology::{Publisher, Revision, SourceId};
@@ -88,13 +88,21 @@ impl WatchState {
                 watch::Reply::Accepted(..) => self.open(context.shared),
                 watch::Reply::Behind(_, told) => self.behind.as_mut().expect("a partial watch").later.push_back(told),
                 watch::Reply::NextPage(_, next) => self.read.as_mut().expect("a read").next = Some(next),
+                watch::Reply::Suspended(_, since, Some((query, Obstacle::Failed(reason)))) => {
+                    self.waits_since = Some(since);
+                    let name = &self.request.queries[query];
+                    let detail = format!(
+                        "the query `{name}` has failed: {reason}; the stream goes on once it fits again, or is deleted or taken out of the subscription"
+                    );
+                    self.tell(context, Waiting::for_query(since.0, detail));
+                }
                 watch::Reply::Suspended(_, since, obstacle) => {
                     if self.request.notices && self.waits_since.replace(since).is_none() {
                         self.open(context.shared);
                         let mut notice = Waiting::for_program(since.0);
-                        notice
-                            .detail
-                            .extend(obstacle.map(|(query, why)| format!("; {}", self.not_partial(query, &why))));
+                        if let Some((query, Obstacle::NotPartial(why))) = obstacle {
+                            notice.detail += &format!("; {}", self.not_partial(query, &why));
+                        }
                         context.shared.replies.push((self.request_id, Reply::Notice(notice.into())));
                     }
                 }

@@ -43,13 +43,17 @@ impl WatchState {
                 }
             }
             (reply, &Stage::Failing { since, .. }) => {
-                if let log::Reply::Found(found) = reply
-                    && !self.check(found)?.iter().map(|query| &query.id).eq(&self.ids)
-                {
-                    self.begin_again(context);
-                    return Ok(());
+                let next_lookup = context.io.now() + LOOKUP_INTERVAL;
+                self.stage = Stage::Failing { since, next_lookup };
+                if let log::Reply::Found(found) = reply {
+                    let queries = self.check(found)?;
+                    if !queries.iter().map(|query| &query.id).eq(&self.ids) {
+                        self.begin_again(context);
+                    } else if queries.iter().any(|query| query.verdict.is_some()) && !self.is_within_event {
+                        // It may have come back, and its evaluator have yet to hear of that.
+                        self.stage = Stage::Idle { until: next_lookup };
+                    }
                 }
-                self.stage = Stage::Failing { since, next_lookup: context.io.now() + LOOKUP_INTERVAL };
             }
             (log::Reply::Found(found), _) => self.confirm(context, found),
             (refused, _) => return Err(calls::refusal(Purpose::Lookup, refused)),
@@ -111,9 +115,12 @@ impl WatchState {
         for (index, query) in found.into_iter().enumerate() {
             let same = |query: &Query| !self.opened || self.ids[index] == query.id;
             let query = query.filter(same).ok_or_else(|| self.deleted(index))?;
-            if let Some(reason) = &query.failure {
-                let name = &self.request.queries[index];
-                return Err(Refusal::new(ErrorCode::QueryFailed, format!("the query `{name}` has failed: {reason}")));
+            if let Some(reason) = query.present_failure() {
+                let detail = format!("the query `{}` has failed: {reason}", self.request.queries[index]);
+                return Err(Refusal {
+                    temporary: query.failure.is_none(),
+                    ..Refusal::new(ErrorCode::QueryFailed, detail)
+                });
             }
             if query.has_parameters && self.read.is_none() {
                 return Err(calls::has_parameters(&self.request.queries[index]));

@@ -320,9 +320,9 @@ impl WatchState {
                 )
             }));
         }
+        let deadline = if let Stage::Idle { until } = self.stage { deadline.min(until) } else { deadline };
         if self.reader.is_some() {
-            let idle = if let Stage::Idle { until } = self.stage { until } else { Instant::NEVER };
-            return Ok(Wait { position, deadline: deadline.min(idle).min(self.maintain(context)) });
+            return Ok(Wait { position, deadline: deadline.min(self.maintain(context)) });
         }
         let Stage::Failing { since, mut next_lookup } = self.stage else { return Ok(Wait { position, deadline }) };
         if now >= next_lookup {

@@ -62,7 +62,7 @@ impl WatchState {
         if self.request.stale_ok || !self.at_least().is_empty() {
             return;
         }
-        let served = found.iter().flatten().filter(|query| query.failure.is_none());
+        let served = found.iter().flatten().filter(|query| query.present_failure().is_none());
         for source in served.flat_map(|query| rounds::sources_of(&shared.catalog, &query.views)) {
             shared.rounds.ask(Question::Stable(source), self.request_id);
             *self.unknown_positions.get_or_insert(0) += 1;

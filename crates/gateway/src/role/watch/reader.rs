@@ -10,7 +10,7 @@
 //! that the client has there, so every reader and every replay has the same events. No event goes out before the record is known
 //! to hold at its cut.
 //!
-//! A span ends early where the diffs of a failed query do, and the registry names that cut. The reader waits there, and its next event
+//! A span ends early where the diffs of a query do that has failed for good, and the registry names that cut. The reader waits there, and its next event
 //! is merged across the rest. What an evaluator says of one span decides nothing about another.
 
 use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc, time::Duration};
@@ -298,10 +298,7 @@ impl WatchState {
             Err(Obstacle::Failure(detail)) => {
                 self.stage = Stage::Idle { until: Instant::NEVER };
                 let since_cut = after.map_or(not_before, Cut::next).0;
-                self.tell(
-                    context,
-                    Waiting { code: "query_failed".into(), detail, since_cut, after: None, cursor: None, rows: None },
-                );
+                self.tell(context, Waiting::for_query(since_cut, detail));
                 Ok(false)
             }
         }
