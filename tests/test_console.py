@@ -586,3 +586,31 @@ def test_a_list_that_is_read_just_as_the_tenant_changes_is_not_shown(page, demo)
     demo.client("tenant:acme").add_query("a", ".decl q(n: number) .output q q(1).")
     page.get_by_role("combobox", name="Tenant").select_option("acme")
     expect(page.locator("#answer td")).to_have_text(["1"])
+
+
+def test_the_console_asks_why_a_row_is_not_there(page, demo):
+    def why_not(vm):
+        page.get_by_label("Missing vm").fill(vm)
+        page.keyboard.press("Enter")
+
+    page.goto(demo.console)
+    page.get_by_role("link", name="Queries").click()
+    page.get_by_role("combobox", name="Tenant").select_option("acme")
+    infra = demo.infra()
+    infra.write(insert=ROUTE)
+    expect(page.locator("#answer tbody tr")).to_have_count(3)
+    why_not("db-1")
+    expect(page.locator("#why-problem")).to_contain_text("has such a row")
+    page.keyboard.press("Escape")
+
+    infra.write(delete=ROUTE)
+    expect(page.locator("#answer tbody tr")).to_have_count(2)
+    why_not("db-1")
+    expect(page.locator("#why-causes")).to_contain_text('no route("acme", "edge", "vault")deleted at infra:3')
+    expect(steps(page, "absent").first).to_contain_text('no alarm("db-1", _)')
+    page.keyboard.press("Escape")
+
+    page.route("**/why", lambda route: route.continue_(post_data=route.request.post_data_json | {"limit": 2}), times=1)
+    why_not("db-1")
+    page.get_by_role("button", name="Go on from here").first.click()
+    expect(page.locator("#why-tree")).to_contain_text("deleted at infra:3")

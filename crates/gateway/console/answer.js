@@ -5,7 +5,7 @@ import { showDerivation, showRow } from "./derivation.js";
 import { activated, describeCut, find, html, say } from "./dom.js";
 import { clearFreshness, noteEvent, noteStale, noteWaiting } from "./freshness.js";
 import { clearTable, startTable } from "./table.js";
-import { drawValues, visible } from "./values.js";
+import { drawField, drawValues, valueOf, visible } from "./values.js";
 
 const MAX_EVENTS_SHOWN = 50;
 const MAX_ROWS_PER_EVENT = 12;
@@ -18,7 +18,7 @@ export function clearAnswer(title, note, problem = "") {
   current = new AbortController();
   clearFreshness();
   clearTable(note);
-  for (const part of ["#answer-cut", "#arguments", "#changes ol"]) find(part).replaceChildren();
+  for (const part of ["#answer-cut", "#arguments", "#absent", "#changes ol"]) find(part).replaceChildren();
   find("#answer-title").textContent = title;
   say("#answer-problem", problem);
   return current.signal;
@@ -44,6 +44,7 @@ export async function watchAnswer({ name, columns }) {
   const signal = clearAnswer(name, "Waiting for the snapshot…");
   let cursor, update;
   const open = (row) => showDerivation(name, { row, cursor }, `Why this row is in ${name}`);
+  offerWhyNot(name, columns, () => cursor);
   try {
     for await (const event of watch(name, signal)) {
       say("#answer-problem", event.kind === "broken" ? `This answer is not live: ${event.reason}. Trying again…` : "");
@@ -63,6 +64,17 @@ export async function watchAnswer({ name, columns }) {
     say("#answer-problem", `The watch has ended: ${error.message}`);
     return error;
   }
+}
+
+/** A field for each column, to ask why no row matches at the cursor that is shown. An empty one stands for any value. */
+function offerWhyNot(name, columns, cursor) {
+  const fields = columns.map((it) => drawField(it, { "aria-label": `Missing ${it.name}`, placeholder: `any ${it.name}` }));
+  find("#absent").replaceChildren(...fields, html("button", { class: "quiet" }, "Why is there no such row?"));
+  find("#absent").onsubmit = (event) => {
+    event.preventDefault();
+    const row = fields.map((field) => (field.value ? valueOf(field) : null));
+    showDerivation(name, { row, absent: true, cursor: cursor() }, `Why no such row is in ${name}`);
+  };
 }
 
 /** A row that was deleted is explained at the cursor before, where it still held. */
