@@ -1,21 +1,50 @@
 //! What a program's process does for the sake of its images.
 
-use std::{fs, io::Read, panic, path::PathBuf, sync::LazyLock};
+use std::{
+    fs,
+    io::Read,
+    panic,
+    path::PathBuf,
+    sync::{LazyLock, OnceLock},
+};
 
-use cutwater_program::{Imaging, discard_images};
+use cutwater_program::{Imaging, Room, discard_images};
 use cutwater_runtime::{Secrets, process::FileDisk};
 use sha2::{Digest, Sha256};
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 /// Has this process hash as the others of its cluster do, and discard the images in its folder if it panics. Its tables may be the cause.
 pub fn prepare(rules: u64, secrets: &Secrets, folder: PathBuf) -> Imaging {
     cutwater_store::table::hash::seed(Some(xxh3_64(&Sha256::digest([b"hash tables", &secrets.current[..]].concat()))));
+    NODES.get_or_init(|| folder.join(".."));
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         _ = FileDisk::open(&folder).and_then(|disk| discard_images(&disk));
         report(panic);
     }));
-    Imaging::new(rules, || *BUILD)
+    Imaging::new(rules, || *BUILD, room)
+}
+
+/// The folder that has those of all the host's nodes. A program locks it while it has two sets of tables.
+static NODES: OnceLock<PathBuf> = OnceLock::new();
+
+fn room(bytes: u64) -> Room {
+    let Some(folder) = NODES.get().and_then(|path| fs::File::open(path).ok()) else { return Room::Lacking };
+    match folder.try_lock() {
+        Err(fs::TryLockError::WouldBlock) => Room::Taken,
+        Ok(()) if Some(bytes) <= spare_memory() => Room::Granted(Box::new(folder)),
+        _ => Room::Lacking,
+    }
+}
+
+/// What the machine and this process's cgroups have free, counting the cache of files.
+fn spare_memory() -> Option<u64> {
+    let (mut system, me) = (System::new().ok()?, sysinfo::Pid::from_u32(std::process::id()));
+    system.refresh_memory();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[me]), false, ProcessRefreshKind::nothing());
+    let limits = system.process(me).and_then(|process| process.cgroup_limits());
+    Some(system.available_memory().min(limits.map_or(u64::MAX, |it| it.total_memory.saturating_sub(it.rss))))
 }
 
 /// A digest of the executable. Two builds of one version may lay out their tables otherwise. If it cannot be read, no other process has the same.

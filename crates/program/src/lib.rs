@@ -44,7 +44,7 @@ use cutwater_store::parallel::Parallelism;
 use cutwater_stream::{Arrival, Delta, Inlet, Input, Outlet, Payload, Policy, RelayClient, Scopes, Selection, Stream};
 use cutwater_topology::{Audience, Catalog, Network, NodeKind, Program, ProgramId, Publisher, Span};
 
-pub use self::images::{ImageCounts, Imaging, discard_images};
+pub use self::images::{ImageCounts, Imaging, Room, discard_images};
 use self::{
     blame::Rounds,
     evaluation::{Output, Steps},
@@ -566,6 +566,12 @@ impl Role for ProgramNode {
 impl ProgramNode {
     fn on_event(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         match (link.service, link.dialed) {
+            (Service::Stream, true)
+                if let Some(images) = &mut self.images
+                    && let Some(inlet) = images.audit_inlet().filter(|inlet| inlet.owns(link)) =>
+            {
+                inlet.handle(io, link, event).unwrap_or_else(|error| images.fail_audit(io, &error))
+            }
             (Service::Stream, true) => {
                 let fetch = self.absences.fetch.as_mut().map(|fetch| &mut fetch.inlet).filter(|inlet| inlet.owns(link));
                 let trial = self.state.inlet_of(link).or_else(|| self.tenant_trials.inlet_of(link));
@@ -646,6 +652,7 @@ impl ProgramNode {
         self.tell_relays(io);
         let deadline = if self.relays.wake(&mut self.inlet) { Instant::START } else { deadline };
         let awaits_others = self.absences.fetch.is_some() || self.tenant_trials.is_running() || heavy_cut.is_some();
+        let awaits_others = awaits_others || self.images.as_ref().is_some_and(|images| images.is_auditing());
         if self.outlet.is_caught_up() && self.runner.awaits_only_input() && !awaits_others {
             self.inlet.awaited(&self.relays).for_each(|link| io.defer_until_readable(link));
         }

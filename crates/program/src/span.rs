@@ -71,6 +71,7 @@ impl ProgramNode {
         if self.setup.inputs.iter_mut().filter_map(|input| input.follow_log(layout, me).then_some(())).count() > 0 {
             self.inlet.follow_logs(io, layout, me);
             self.absences.fetch.iter_mut().for_each(|fetch| fetch.inlet.follow_logs(io, layout, me));
+            self.images.iter_mut().filter_map(|it| it.audit_inlet()).for_each(|it| it.follow_logs(io, layout, me));
             self.state.end_trial(io);
             self.tenant_trials.end(io);
         }

@@ -76,7 +76,9 @@ struct Burst {
 impl Deferral {
     /// Says whether the node is a standby whose results nobody waits for. If so, its jobs also get a low priority.
     pub fn set_unread_standby(&mut self, io: &mut dyn Io, is_unread_standby: bool) {
-        self.is_unread_standby = is_unread_standby;
+        if std::mem::replace(&mut self.is_unread_standby, is_unread_standby) && !is_unread_standby {
+            io.hurry_jobs();
+        }
         io.set_background(is_unread_standby);
     }
 

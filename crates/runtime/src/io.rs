@@ -207,6 +207,9 @@ pub trait Jobs {
     /// A hint for the jobs that start from now on: whether they should leave the cores to other nodes, as nobody waits for them.
     fn set_background(&mut self, _is_background: bool) {}
 
+    /// A hint that somebody now waits for the jobs that have been started in the background.
+    fn hurry_jobs(&mut self) {}
+
     /// A hint that much memory has been freed, and is to go back to the kernel. Otherwise that waits for a lull in the jobs.
     fn release_memory(&mut self) {}
 

@@ -4,7 +4,7 @@
 //! [`restore`]s the image, and applies the tail as one transaction. That takes it to the last cut of its stream, where a load would have.
 //!
 //! An image is a cache, and any doubt means a load. So it is discarded at a gap, even of one tenant, when the copy loads again or stops
-//! for an error, and before the disk runs short. Nothing waits for it to be synced. An [`audit`] bounds how long tables go without a load.
+//! for an error, and before the disk runs short. Nothing waits for it to be synced. An [`audit`] soon replaces the tables that have come from one.
 //! A copy that has no files of its own may get some by a [`handover`].
 //!
 //! The evaluator stands still while it is written. So a copy that is read gives up as soon as rows come. A standby does not.
@@ -12,7 +12,9 @@
 mod audit;
 mod files;
 mod handover;
+mod replay;
 mod restore;
+mod successor;
 mod tail;
 
 use std::{
@@ -21,7 +23,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use cutwater_engine::{DeltaRules, Evaluator};
@@ -32,8 +34,8 @@ use cutwater_runtime::{Disk, Fatal, File, Instant, Io, Job, mib, transfer, trans
 use cutwater_stream::Arrival;
 use cutwater_topology::Catalog;
 
-pub use self::files::discard_images;
-use self::{audit::Check, files::ImageId, handover::Handover, restore::Restore, tail::Tail};
+use self::{audit::Audits, files::ImageId, handover::Handover, restore::Restore, tail::Tail};
+pub use self::{audit::Room, files::discard_images};
 use crate::ProgramNode;
 
 /// About the nanoseconds that a unit of work takes, and a byte of a tail to be counted.
@@ -66,15 +68,19 @@ pub struct Imaging {
     pub delay: Duration,
     /// The usual time from one image to its renewal, at least. By then the kernel has written the files of its stream.
     pub renewal: Duration,
-    /// A standby derives its tables from scratch after this long, or up to twice that.
+    /// A copy derives its tables from scratch after this long, or up to twice that.
     pub audit: Duration,
+    /// The same once they have come from an image. By then a cluster that has restarted has caught up.
+    pub first_audit: Duration,
+    /// Asks the host for so many bytes for that.
+    pub room: fn(u64) -> Room,
 }
 
 impl Imaging {
     /// The usual settings.
-    pub fn new(rules: u64, build: fn() -> u64) -> Imaging {
-        let [delay, renewal, audit] = [3, 60, 6 * 3600].map(Duration::from_secs);
-        Imaging { rules, build, least_bytes: mib(4) as u64, delay, renewal, audit }
+    pub fn new(rules: u64, build: fn() -> u64, room: fn(u64) -> Room) -> Imaging {
+        let [delay, renewal, audit, first_audit] = [3, 60, 6 * 3600, 60].map(Duration::from_secs);
+        Imaging { rules, build, least_bytes: mib(4) as u64, delay, renewal, audit, first_audit, room }
     }
 }
 
@@ -87,7 +93,7 @@ pub struct ImageCounts {
     pub restored: u64,
     /// How many it has read in vain.
     pub refused: u64,
-    /// How often it has loaded for an audit.
+    /// How often an audit has replaced its tables.
     pub audits: u64,
     /// Whether it has fetched the folder of another copy.
     pub fetched: u64,
@@ -107,9 +113,7 @@ pub(crate) struct Images {
     restore: Option<Restore>,
     handover: Option<Handover>,
     donations: Donations,
-    check: Option<Check>,
-    /// When the tables were last derived from scratch, in this process or an earlier one.
-    loaded_at: SystemTime,
+    audits: Audits,
     /// When an image was last written or given up, and its size.
     attempted: (Instant, u64),
     failures: u32,
@@ -138,6 +142,7 @@ struct Writing {
 impl Images {
     /// Adds what the evaluator is given to the tails. `is_whole` says that it lacks no tenant's rows.
     pub(crate) fn record(&mut self, arrival: &Arrival, lineage: &Lineage, is_whole: bool) {
+        self.audits.successor.iter_mut().for_each(|successor| successor.record(arrival));
         let mut images = self.kept.iter_mut().chain(self.writing.as_mut().map(|it| &mut it.image)).peekable();
         if images.peek().is_some() && !(is_whole && images.all(|it| it.tail.add(arrival, lineage).is_ok())) {
             self.discard();
@@ -157,6 +162,7 @@ impl Images {
             fetch.leave_donor(io);
         }
         self.discard();
+        self.audits.give_up(io);
         self.writing.take().into_iter().for_each(|it| it.image.id.remove(&*self.disk));
         self.restore.take().into_iter().flat_map(|it| it.ids).for_each(|id| id.remove(&*self.disk));
     }
@@ -173,8 +179,13 @@ impl Images {
     /// The numbers for the node's report.
     pub(crate) fn counters(&self) -> impl Iterator<Item = (String, u64)> {
         let bytes = self.kept.iter().map(|it| it.file.size() + it.tail.size()).sum();
-        let ImageCounts { written, restored, .. } = self.counts;
-        let counters = [("image_bytes", bytes), ("images_written_total", written), ("images_restored_total", restored)];
+        let ImageCounts { written, restored, audits, .. } = self.counts;
+        let counters = [
+            ("image_bytes", bytes),
+            ("images_written_total", written),
+            ("images_restored_total", restored),
+            ("audits_total", audits),
+        ];
         counters.into_iter().map(|(name, n)| (name.into(), n))
     }
 
@@ -183,7 +194,7 @@ impl Images {
         evaluator.is_some_and(|it| it.bytes() >= self.imaging.least_bytes)
             || !self.kept.is_empty()
             || self.writing.is_some()
-            || self.check.is_some()
+            || self.audits.has_work()
     }
 
     fn has_room_for(&self, bytes: u64) -> bool {
@@ -273,8 +284,7 @@ impl ProgramNode {
             restore: None,
             handover: None,
             donations: Donations::default(),
-            check: None,
-            loaded_at: io.wall_clock(),
+            audits: Audits::new(io),
             attempted: (io.now(), 0),
             failures: 0,
             planned: None,
@@ -320,7 +330,11 @@ impl ProgramNode {
     /// Does what is due about images, after the copy has evaluated what it can.
     pub(crate) fn tend_images(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         self.images.iter_mut().for_each(|images| images.donations.poll(io));
-        Ok(self.advance_handover(io)?.min(self.keep_images(io)?))
+        let deadline = self.advance_handover(io)?;
+        if !self.images.as_ref().is_some_and(|images| images.has_work(self.runner.idle_evaluator())) {
+            return Ok(deadline);
+        }
+        Ok(deadline.min(self.audit(io)?).min(self.keep_images(io)?))
     }
 
     /// The digest of its rules.
@@ -329,11 +343,8 @@ impl ProgramNode {
     }
 
     fn keep_images(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
-        if !self.images.as_ref().is_some_and(|images| images.has_work(self.runner.idle_evaluator())) {
-            return Ok(Instant::NEVER);
-        }
-        self.finish_check()?;
-        let is_settled = self.is_between_whole_cuts() && !self.span.is_staged && !self.is_superseded;
+        let is_settled =
+            self.is_between_cuts() && self.absences.latest.is_empty() && !self.span.is_staged && !self.is_superseded;
         let is_waited_for = self.runner.lacks_evaluator() && (self.outlet.is_read(io.now()) || self.is_awaited());
         let Some(images) = &mut self.images else { return Ok(Instant::NEVER) };
         if let Some(evaluator) = images.finish_writing(io.now()) {
@@ -350,9 +361,6 @@ impl ProgramNode {
             return Ok(deadline);
         }
         let Some(evaluator) = self.runner.idle_evaluator().filter(|_| is_settled) else { return Ok(deadline) };
-        if self.deferral.is_unread_standby() && images.is_audit_due(io.wall_clock()) {
-            return Ok(self.begin_audit(io));
-        }
         let Some(due) = images.due(io, evaluator) else { return Ok(deadline) };
         if io.now() < due {
             return Ok(deadline.min(due));
@@ -368,16 +376,16 @@ impl ProgramNode {
         Ok(Instant::START)
     }
 
-    /// Whether its evaluator has had exactly the cuts that its stream has, with the rows of every tenant.
-    fn is_between_whole_cuts(&self) -> bool {
+    /// Whether its evaluator has had exactly the cuts that its stream has, with the rows of the same tenants.
+    fn is_between_cuts(&self) -> bool {
         let stream = self.outlet.stream(self.publisher);
         let Some(cut) = self.cut.filter(|&cut| Some(cut) == self.inlet.released()) else { return false };
         self.state.is_evaluating()
             && !(self.has_early_rows || self.is_mid_cut || self.has_skipped)
-            && self.absences.latest.is_empty()
+            && self.absences.undeleted.is_empty()
             && self.absences.fetch.is_none()
             && stream.extent().is_some_and(|extent| extent.upper == cut)
-            && stream.gaps().is_some_and(|gaps| gaps.at(cut) == Marks::default())
+            && stream.gaps().is_some_and(|gaps| gaps.at(cut) == Marks::Of(self.absences.latest.clone()))
     }
 
     /// Lends the evaluator to a job that writes it. The outer error is the stream's.
@@ -395,7 +403,7 @@ impl ProgramNode {
         };
         let (mut evaluator, is_given_up) = (self.runner.lend(), Arc::new(AtomicBool::new(false)));
         let image = Kept { id, file: file.clone(), tail, work: evaluator.work(), written_back: 0 };
-        let (stop, loaded_at) = (is_given_up.clone(), images.loaded_at);
+        let (stop, loaded_at) = (is_given_up.clone(), images.audits.loaded_at);
         let job = Job::start(io, move || {
             let written = files::write(&mut evaluator, loaded_at, labeller(), &*file, &stop);
             (evaluator, written)

@@ -9,14 +9,20 @@
 
 use std::{io, time::SystemTime};
 
-use cutwater_engine::{DeltaRules, Evaluator, Part, Patience};
-use cutwater_plan::RelationId;
+use cutwater_engine::Patience;
 use cutwater_protocol::{Cut, Epoch, Marks};
 use cutwater_rows::Digest;
 use cutwater_runtime::{Fatal, Instant, Io, Job};
-use cutwater_stream::{Arrival, Delta, Inlet, Payload};
+use cutwater_stream::{Arrival, Delta, Inlet};
 
-use super::{Kept, audit::digest_of_stream, files, files::ImageId, tail::Tail};
+use super::{
+    Kept,
+    audit::digest_of_stream,
+    files,
+    files::ImageId,
+    replay::{Backlog, Replay, doubt},
+    tail::Tail,
+};
 use crate::{Pending, ProgramNode, limits::Standing};
 
 pub(super) struct Restore {
@@ -31,18 +37,16 @@ pub(super) struct Restore {
 
 enum Stage {
     Reading(Job<io::Result<Restored>>),
-    /// With the rows that have come, and how many of those lists are of whole cuts.
-    Fetching(Restored, Vec<(usize, Payload)>, usize),
+    /// With the rows that have come.
+    Fetching(Restored, Backlog),
     Applying(Job<io::Result<Restored>>),
     Comparing(Restored),
 }
 
 /// An evaluator on its way.
 struct Restored {
-    evaluator: Box<DeltaRules>,
+    replay: Replay,
     cut: Cut,
-    /// That of all its outputs.
-    digest: Digest,
     loaded_at: SystemTime,
     image: Kept,
 }
@@ -51,27 +55,6 @@ impl Restore {
     pub(super) fn is_reading(&self) -> bool {
         matches!(self.stage, Some(Stage::Reading(_)))
     }
-}
-
-impl Restored {
-    /// Ends the transaction that it has been given, which takes it to a cut.
-    fn step_to(mut self, cut: Cut) -> io::Result<Restored> {
-        self.evaluator.push(Part::End);
-        while let Some(part) = self.evaluator.pull() {
-            if let Part::Rows(output, rows) = part {
-                self.digest = self.digest + Digest::of(output.0, &rows);
-            }
-        }
-        self.evaluator.exhausted().map_or(Ok(Restored { cut, ..self }), |exhausted| Err(io::Error::other(exhausted)))
-    }
-}
-
-fn push(evaluator: &mut DeltaRules, input: usize, rows: Payload) {
-    evaluator.push(Part::Rows(RelationId(input), rows.into_changes()));
-}
-
-fn doubt<T>(reason: &str) -> io::Result<T> {
-    Err(io::Error::other(reason))
 }
 
 impl ProgramNode {
@@ -103,9 +86,15 @@ impl ProgramNode {
                 Ok(evaluator.restore(reader, |output, rows| Digest::of(output.0, &rows))?.into_iter().sum())
             })?;
             let (mut tail, work) = (Tail::new(tail, id, evaluator.bytes()), evaluator.work());
-            let through = tail.recover((target.1, &lineage), |input, rows| push(&mut evaluator, input, rows))?;
+            let mut since = Backlog::default();
+            let through = tail.recover((target.1, &lineage), |input, rows| since.push(input, rows))?;
             let image = Kept { id, written_back: file.size(), file, tail, work };
-            Restored { evaluator, cut: id.cut, digest, loaded_at, image }.step_to(through.unwrap_or(id.cut))
+            Ok(Restored {
+                replay: Replay::new(evaluator, digest).apply(since)?,
+                cut: through.unwrap_or(id.cut),
+                loaded_at,
+                image,
+            })
         });
         let (digesting, stage) = (Job::start(io, digesting), Some(Stage::Reading(reading)));
         let images = self.images.as_mut().expect("it has images");
@@ -127,13 +116,14 @@ impl ProgramNode {
                 self.follow_lineage()?;
                 return Ok(Pending { is_behind: true, deadline: Instant::NEVER });
             }
-            Ok(Some(restored)) if Some(restored.digest) != restore.expected => return Err(Fatal::WrongImage),
-            Ok(Some(Restored { evaluator, cut, loaded_at, image, .. })) => {
+            Ok(Some(restored)) if Some(restored.replay.digest) != restore.expected => return Err(Fatal::WrongImage),
+            Ok(Some(Restored { replay, cut, loaded_at, image })) => {
                 tracing::info!(%cut, image = %image.id.cut, "goes on from an image");
                 restore.ids.iter().filter(|&&id| id != image.id).for_each(|id| id.remove(&*images.disk));
-                (images.kept, images.loaded_at) = (vec![image], loaded_at);
+                images.kept = vec![image];
+                images.audits.note_image(io.now(), loaded_at);
                 images.counts.restored += 1;
-                self.runner.resume(evaluator);
+                self.runner.resume(replay.evaluator);
                 (self.cut, self.absences.load, self.last_change) = (Some(cut), Some(cut), cut);
                 self.reporter.expedite();
             }
@@ -160,22 +150,20 @@ impl ProgramNode {
                         let lineage = self.outlet.stream(self.publisher).lineage().expect("it has a stream");
                         let inlet = Inlet::after(self.setup.inputs.clone(), (epoch, restored.cut), lineage, &[]);
                         self.inlet = inlet.scoped(&self.setup.scopes).taken_early();
-                        (Stage::Fetching(restored, Vec::new(), 0), true)
+                        (Stage::Fetching(restored, Backlog::default()), true)
                     }
                     None => (Stage::Reading(job), false),
                 },
                 Stage::Fetching(restored, ..) if restored.cut == last => (Stage::Comparing(restored), true),
-                Stage::Fetching(mut restored, mut changes, mut whole) => {
-                    if self.fetch(last, &restored.image.tail, (&mut changes, &mut whole))? {
-                        let rest = Arrival::Cut(Delta { cut: last, changes: changes.clone() });
-                        restored.image.tail.add(&rest, self.inlet.lineage())?;
-                        let job = Job::start(io, move || {
-                            changes.into_iter().for_each(|(input, rows)| push(&mut restored.evaluator, input, rows));
-                            restored.step_to(last)
-                        });
-                        (Stage::Applying(job), false)
+                Stage::Fetching(mut restored, mut rest) => {
+                    if self.fetch(last, &restored.image.tail, &mut rest)? {
+                        let whole = Arrival::Cut(Delta { cut: last, changes: rest.lists.clone() });
+                        restored.image.tail.add(&whole, self.inlet.lineage())?;
+                        let apply =
+                            move || Ok(Restored { replay: restored.replay.apply(rest)?, cut: last, ..restored });
+                        (Stage::Applying(Job::start(io, apply)), false)
                     } else {
-                        (Stage::Fetching(restored, changes, whole), false)
+                        (Stage::Fetching(restored, rest), false)
                     }
                 }
                 Stage::Applying(mut job) => match job.finished().transpose()? {
@@ -195,25 +183,13 @@ impl ProgramNode {
     }
 
     /// Takes what has come of the cuts up to the `last`, and returns whether that is all.
-    fn fetch(
-        &mut self,
-        last: Cut,
-        tail: &Tail,
-        (changes, whole): (&mut Vec<(usize, Payload)>, &mut usize),
-    ) -> io::Result<bool> {
+    fn fetch(&mut self, last: Cut, tail: &Tail, rest: &mut Backlog) -> io::Result<bool> {
         while self.inlet.released() < Some(last)
             && let Some(arrival) = self.inlet.release_early(last)
         {
-            match arrival {
-                Arrival::Rows(input, rows) => changes.push((input, rows)),
-                Arrival::Withdrawn => changes.truncate(*whole),
-                Arrival::Cut(delta) => {
-                    changes.extend(delta.changes);
-                    *whole = changes.len();
-                }
-            }
+            rest.add(arrival);
         }
-        if !tail.has_room_for(changes.iter().map(|(_, rows)| rows.size()).sum()) {
+        if !tail.has_room_for(rest.bytes()) {
             return doubt("too much has changed since");
         }
         match self.inlet.released() == Some(last) {

@@ -141,8 +141,8 @@ impl Tail {
     }
 
     /// Whether it could take rows of this size.
-    pub(super) fn has_room_for(&self, bytes: usize) -> bool {
-        self.weight + bytes as u64 <= self.limit
+    pub(super) fn has_room_for(&self, bytes: u64) -> bool {
+        self.weight + bytes <= self.limit
     }
 }
 

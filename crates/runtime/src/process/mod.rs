@@ -348,6 +348,10 @@ impl Jobs for Process {
         self.thread_pool.is_background = is_background;
     }
 
+    fn hurry_jobs(&mut self) {
+        self.thread_pool.hurry();
+    }
+
     fn release_memory(&mut self) {
         if let Some(release) = self.thread_pool.on_thread_exit {
             self.spawn(Box::new(release));

@@ -12,26 +12,41 @@ use std::{
     time::Duration,
 };
 
-use cutwater_program::{ImageCounts, Imaging, ProgramNode};
+use cutwater_program::{ImageCounts, Imaging, ProgramNode, Room};
 use cutwater_runtime::{Fatal, NodeId, simulated::World};
 
 #[derive(Default)]
 pub(crate) struct Images {
-    /// If given, how soon each standby that starts audits itself. Otherwise it draws that.
-    pub(crate) audit: Rc<Cell<Option<Duration>>>,
+    /// If given, how each copy that starts audits itself. Otherwise it draws that.
+    pub(crate) audit: Rc<Cell<Option<Auditing>>>,
     /// By each process of each program.
     counts: RefCell<BTreeMap<(NodeId, u64), ImageCounts>>,
 }
 
+/// The [`Imaging::audit`], the [`Imaging::first_audit`] and the [`Imaging::room`] of a copy.
+pub(crate) type Auditing = (Duration, Duration, fn(u64) -> Room);
+
+pub(crate) fn has_room(_: u64) -> Room {
+    Room::Granted(Box::new(()))
+}
+
+pub(crate) fn lacks_room(_: u64) -> Room {
+    Room::Lacking
+}
+
 /// The settings of a process that has drawn this number.
-pub(crate) fn imaging(rules: u64, draw: u64, audit: Option<Duration>) -> Imaging {
+pub(crate) fn imaging(rules: u64, draw: u64, audit: Option<Auditing>) -> Imaging {
     let pick = |shift: u32, milliseconds: [u64; 4]| Duration::from_millis(milliseconds[(draw >> shift) as usize % 4]);
+    let room = if (draw >> 48).is_multiple_of(4) { lacks_room } else { has_room };
+    let drawn = (pick(44, [8000, 30_000, 600_000, 600_000]), pick(46, [200, 1000, 5000, 60_000]), room);
+    let (audit, first_audit, room) = audit.unwrap_or(drawn);
     Imaging {
         least_bytes: 0,
         delay: pick(40, [100, 200, 500, 1000]),
         renewal: pick(42, [300, 1000, 3000, 60_000]),
-        audit: audit.unwrap_or(pick(44, [8000, 30_000, 600_000, 600_000])),
-        ..Imaging::new(rules, || 0)
+        audit,
+        first_audit,
+        ..Imaging::new(rules, || 0, room)
     }
 }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use cutwater_gateway::{Reply, Request, WatchStart};
 use cutwater_plan::Constant;
-use cutwater_program::{ImageCounts, ProgramNode};
+use cutwater_program::{ImageCounts, ProgramNode, Room};
 use cutwater_protocol::{
     Position,
     log::{IdempotencyKey, Transaction},
@@ -14,6 +14,7 @@ use cutwater_runtime::{Disk, Fatal, NodeId, simulated::World};
 use cutwater_topology::{Placement, ProgramId, Publisher, SourceId};
 use test_case::test_case;
 
+use super::{Auditing, has_room, lacks_room};
 use crate::{
     cluster::Cluster,
     random_network::{COLUMNS, Program, RandomNetwork, View},
@@ -36,6 +37,10 @@ struct Story {
 
 impl Story {
     fn tell(audit: Duration, story: impl AsyncFnOnce(&Story)) {
+        Story::tell_with((audit, NEVER, has_room), story)
+    }
+
+    fn tell_with(audit: Auditing, story: impl AsyncFnOnce(&Story)) {
         let rules = format!(".decl l, e{COLUMNS} .input l .output e e(t, a, c) :- l(t, a, b), l(t, b, c).");
         let programs = vec![Program { rules, workers: 1, inputs: vec![vec![(0, 0)]], runs_away: false }];
         let views = vec![View { from: vec![(1, 0)], public: true }];
@@ -170,20 +175,44 @@ fn a_loss_of_power_at_any_step_costs_no_right_answer(also: fn(&World, NodeId)) {
                 story.cluster.start(copy);
             }
         }
-        // Those faults need not have hit an image, so this one does.
-        story.until(|| story.counts(copy).written + story.counts(copy).restored > 0).await;
-        let mut files = story.cluster.world().disk(copy).image();
-        for (_, bytes) in files.iter_mut().filter(|(name, _)| name.starts_with("image.")) {
-            bytes.truncate(bytes.len() / 2);
-        }
+        super::check(&story.cluster.world());
+        let [_, (_, restored), ..] = story.cluster.images.counts();
+        assert!(restored >= 20, "only {restored} images were restored");
+    });
+}
+
+/// Wherever one bit of an image is flipped, or it ends early, it is refused. Without that fault the same files are restored.
+#[test]
+fn a_copy_goes_on_from_an_image_only_if_that_is_intact() {
+    Story::tell(NEVER, async |story| {
+        let copy = story.copies[1];
+        story.leave_only_the_standby();
+        story.until(|| story.counts(copy).written > 0).await;
         story.cluster.world().kill(copy);
-        story.cluster.world().disk(copy).restore(files);
-        story.cluster.start(copy);
+        let intact = story.cluster.world().disk(copy).image();
+        let is_image = |name: &str| name.starts_with("image.") && name.matches('.').count() == 1;
+        const PLACES: usize = 40;
+        let faults = (0..PLACES).flat_map(|place| [Some((place, true)), Some((place, false))]);
+        for fault in [None].into_iter().chain(faults).chain([None]) {
+            let (mut files, mut images) = (intact.clone(), 0);
+            for (_, bytes) in files.iter_mut().filter(|(name, _)| is_image(name)) {
+                images += 1;
+                match fault.map(|(place, is_torn)| ((bytes.len() - 1) * place / (PLACES - 1), is_torn)) {
+                    Some((at, true)) => bytes.truncate(at),
+                    Some((at, false)) => bytes[at] ^= 1 << (at % 8),
+                    None => {}
+                }
+            }
+            story.cluster.world().kill(copy);
+            story.cluster.world().disk(copy).restore(files);
+            story.cluster.start(copy);
+            story.until(|| story.counts(copy).restored + story.counts(copy).written > 0).await;
+            let ImageCounts { restored, refused, .. } = story.counts(copy);
+            assert_eq!((restored, refused), if fault.is_some() { (0, images) } else { (1, 0) }, "with {fault:?}");
+        }
         story.toggle("a", "b").await;
         story.check_answer().await;
-        super::check(&story.cluster.world());
-        let [_, (_, restored), (_, refused), ..] = story.cluster.images.counts();
-        assert!(restored >= 20 && refused > 0, "{restored} images were restored, and {refused} refused");
+        assert_eq!(story.stops(), [""; 0]);
     });
 }
 
@@ -210,6 +239,46 @@ fn an_audit_heals_a_corruption_that_shows_in_no_output() {
             story.cluster.world().restart(standby);
         }
         story.leave_only_the_standby();
+        story.toggle("x", "p").await;
+        story.check_answer().await;
+        assert_eq!(story.stops(), [""; 0]);
+    });
+}
+
+/// The corrupt count would show once a link to `p` comes. The copy is the only one, and is read and written to throughout.
+#[test_case(0, has_room; "a first copy")]
+#[test_case(1, has_room; "a standby that is read")]
+#[test_case(0, lacks_room; "a first copy without the memory")]
+fn a_restart_from_an_image_heals_a_corruption_that_shows_in_no_output(copy: usize, room: fn(u64) -> Room) {
+    Story::tell_with((NEVER, Duration::from_secs(3), room), async |story| {
+        let (copy, other) = (story.copies[copy], story.copies[1 - copy]);
+        story.corrupt(copy, ["p", "stray"]).await;
+        story.cluster.world().kill(other);
+        story.cluster.world().restart(copy);
+        for round in 0..80 {
+            story.toggle("c", &format!("d{}", round % 7)).await;
+            story.check_answer().await;
+            story.cluster.sleep(Duration::from_millis(100)).await;
+        }
+        assert_eq!(story.counts(copy).restored, 1, "the story no longer comes to its point");
+        story.toggle("x", "p").await;
+        story.check_answer().await;
+
+        // Nor may an image of the old tables bring it back.
+        story.cluster.world().restart(copy);
+        story.toggle("y", "p").await;
+        story.check_answer().await;
+        assert_eq!(story.stops(), [""; 0]);
+    });
+}
+
+#[test]
+fn a_first_copy_that_never_restarts_is_audited_too() {
+    Story::tell(Duration::from_secs(50), async |story| {
+        story.cluster.world().kill(story.copies[1]);
+        story.corrupt(story.copies[0], ["p", "stray"]).await;
+        assert_eq!(story.counts(story.copies[0]).audits, 0, "the story no longer comes to its point");
+        story.cluster.sleep(Duration::from_secs(101)).await;
         story.toggle("x", "p").await;
         story.check_answer().await;
         assert_eq!(story.stops(), [""; 0]);

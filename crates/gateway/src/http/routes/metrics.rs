@@ -51,6 +51,7 @@ const REPORTED: &[(&str, &str)] = &[
     ("image_bytes", "Size of a program's images on its disk, with their tails."),
     ("images_written_total", "Images that a copy of a program has written."),
     ("images_restored_total", "Whether a copy of a program has started from an image."),
+    ("audits_total", "How often a copy of a program has replaced its tables by an evaluation from scratch."),
     ("program_failure_is_final", "Whether a copy of a program has failed even with a replay's margin."),
     ("program_process_limit_bytes", "Memory that a process of a program may hold under its `ulimit`."),
     ("tenants", "Tenants on a query evaluator."),
