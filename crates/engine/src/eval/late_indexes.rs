@@ -10,11 +10,14 @@
 use cutwater_store::table::OLD;
 
 use super::{
-    code::{Op, Source},
+    code::{Op, Source, Trigger},
     join::{Join, Task},
     store::{Store, TableId, size_of_table},
 };
 use crate::budget::Metered;
+
+/// A late table's atoms come first only if it has so many times the changes of each other table of the rule.
+const DOMINANCE: usize = 32;
 
 /// The tables whose indexes lack some rows of this step.
 #[derive(Default)]
@@ -34,10 +37,20 @@ impl LateIndexes {
         is_late || begins
     }
 
-    /// The one with the most changes.
+    /// The one whose changes dwarf those of the other tables that a rule reads, if any does.
+    /// The join from that one sees the others' new rows. With many of those, it might be far worse than any in the rule's own order.
     #[inline]
-    pub fn largest(&self, store: &Store) -> Option<Source> {
-        self.tables.iter().copied().max_by_key(|&table| store.tables[table as usize].touched().len()).map(Source::Own)
+    pub fn dominant(&self, store: &Store, triggers: &[Trigger]) -> Option<Source> {
+        let changes = |table: TableId| store.tables[table as usize].touched().len();
+        let read = triggers.iter().filter(|trigger| !trigger.recursive).filter_map(|trigger| match trigger.source {
+            Source::Own(table) => Some(table),
+            Source::View(_) => None,
+        });
+        let late = self.tables.iter().copied().filter(|&table| read.clone().any(|it| it == table));
+        let largest = late.max_by_key(|&table| changes(table))?;
+        read.clone()
+            .all(|it| it == largest || DOMINANCE * changes(it) <= changes(largest))
+            .then_some(Source::Own(largest))
     }
 
     /// More memory than their indexes have yet to take.

@@ -466,7 +466,7 @@ fn in_order(join: &mut Join, rule: &Rule) -> Metered {
 
 /// Joins from the changes of views and lower strata.
 fn from_below(join: &mut Join, rule: &Rule) -> Metered {
-    join.pass.first = join.context.late_indexes.largest(join.store);
+    join.pass.first = join.context.late_indexes.dominant(join.store, &join.code.triggers[rule.triggers.range()]);
     for number in rule.triggers.range() {
         let trigger = &join.code.triggers[number];
         let change = match trigger.seed {

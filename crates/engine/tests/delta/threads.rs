@@ -100,6 +100,28 @@ fn small_changes_beside_a_large_one_find_its_rows_though_those_are_indexed_late(
     }
 }
 
+/// A join from `plan` that saw the new rows of `vm` would try them all for each of its own.
+#[test]
+fn large_changes_of_several_tables_are_joined_in_the_order_of_their_rule() {
+    let text = ".decl vm(t: symbol, v: number) .decl disk, plan, answer(t: symbol, a: number, b: number)
+        .input vm, disk, plan .output answer
+        answer(t, v, p) :- vm(t, v), n = sum size : { disk(t, v, size) }, plan(t, n, p).";
+    let plan = compile(&[File::new("p.dl", text)]).unwrap();
+    let work_of = |rows: usize, larger: &str| {
+        let [mut evaluator, _] = evaluators(&plan, 32);
+        evaluator.step(vec![Vec::new()]);
+        let of = |name: &str| {
+            let row = |n| if name == "vm" { format!("+t,{n}") } else { format!("+t,{n},{n}") };
+            changes((0..rows + usize::from(name == larger)).map(row))
+        };
+        evaluator.step(vec![plan.inputs().map(|(id, input)| (id, of(&input.name))).collect()]);
+        evaluator.work()
+    };
+    for larger in ["none", "vm", "disk", "plan"] {
+        assert!(work_of(2000, larger) < 6 * work_of(500, larger), "with one more row in {larger}");
+    }
+}
+
 #[test]
 fn no_verdict_depends_on_the_threads() {
     let ((plan, steps), mut verdicts) = (square("twice = range(0, 2)"), BTreeSet::new());
