@@ -1,5 +1,6 @@
 """A large program starts from an image of its tables: its own, its twin's, or that of the version before it."""
 
+import itertools
 import shutil
 import signal
 from pathlib import Path
@@ -92,4 +93,22 @@ def test_a_revision_adopts_the_tables_that_it_leaves_alone_and_then_has_images_o
     cluster.crash()
     cluster.start()
     assert answer(cluster, cluster.write("s", delete={"seed": [[3]]})) == best(1, 4)
+    assert "differs from" not in cluster.log()
+
+
+@pytest.mark.slow
+def test_copies_that_have_gone_on_from_images_derive_their_tables_again_while_they_serve(cluster):
+    cluster.crash()
+    cluster.start()
+    seeds = itertools.count(4)
+
+    def have_both_been_audited():
+        seed = next(seeds)
+        position = cluster.write("s", delete={"seed": [[seed - 1]]}, insert={"seed": [[seed]]})
+        assert answer(cluster, position) == sorted(best(1, 2, seed))
+        return cluster.log().count("goes on with tables that it has derived from scratch") == 2
+
+    assert wait_for(have_both_been_audited, 240, 0.2)
+    assert cluster.log().count("goes on from an image") == 2
+    assert all(have_both_been_audited() for _ in range(10))
     assert "differs from" not in cluster.log()
