@@ -3,7 +3,12 @@
 //! A slot has enough of the hash to find its place, so the index grows without reading a row. It is divided into parts of unequal
 //! size, each of which grows by a quarter on its own. So no growth holds up a write, and a row takes about 11 bytes.
 
-use super::segments::{ID_BITS, RowId};
+use cutwater_store::parallel::{Parallelism, parallel_map};
+
+use super::{
+    LOOKUP_BATCH,
+    segments::{ID_BITS, RowId},
+};
 
 const PARTS: usize = 256;
 /// A part grows when so many of each hundred slots are taken.
@@ -44,20 +49,34 @@ impl Index {
 
     /// Loads the first slot of each hash, so that their cache misses overlap.
     pub(super) fn touch(&self, hashes: impl Iterator<Item = u64>) {
-        let first = |hash: u64| {
-            let part = &self.0[hash as usize % PARTS];
-            part.slots[part.home(hash)]
-        };
+        let first = |hash: u64| self.0[hash as usize % PARTS].first(hash);
         std::hint::black_box(hashes.fold(0, |all, hash| all ^ first(hash)));
     }
 
     pub(super) fn insert(&mut self, hash: u64, id: RowId) {
         let part = &mut self.0[hash as usize % PARTS];
-        if (part.len + 1) * 100 > part.slots.len() * FULL_PERCENT {
-            let old = std::mem::replace(part, Part::new(part.slots.len() * 5 / 4 + 2 + hash as usize % 4));
-            old.slots.into_taken().for_each(|slot| part.put(slot));
-        }
+        part.make_room(hash);
         part.put(slot(hash, id));
+    }
+
+    /// Inserts, in order, the rows that have no [candidates](Index::candidates), and returns the others by id. Each thread fills some parts.
+    pub(super) fn insert_distinct(&mut self, rows: &[&[(u64, RowId)]], parallelism: Parallelism) -> Vec<RowId> {
+        let share = PARTS.div_ceil(parallelism.threads);
+        let rest = parallel_map(parallelism, (0..).step_by(share).zip(self.0.chunks_mut(share)), |(first, parts)| {
+            let number = |hash: u64| (hash as usize % PARTS).wrapping_sub(first);
+            let mut own = rows.iter().copied().flatten().copied().filter(|&(hash, _)| number(hash) < share).peekable();
+            let (mut batch, mut rest) = (Vec::new(), Vec::new());
+            while own.peek().is_some() {
+                batch.extend(own.by_ref().take(LOOKUP_BATCH));
+                std::hint::black_box(batch.iter().fold(0, |all, &(hash, _)| all ^ parts[number(hash)].first(hash)));
+                let refused = batch.drain(..).filter(|&(hash, id)| !parts[number(hash)].put_distinct(hash, id));
+                rest.extend(refused.map(|(_, id)| id));
+            }
+            rest
+        });
+        let mut rest = rest.concat();
+        rest.sort_unstable();
+        rest
     }
 
     /// Closes the hole by moving later slots back (Knuth's algorithm R), so that there are no tombstones.
@@ -111,6 +130,30 @@ impl Part {
     fn place_of(&self, slot: u64) -> usize {
         let mut taken = self.probe(slot).take_while(|&at| self.slots[at] != VACANT);
         taken.find(|&at| self.slots[at] == slot).expect("every live row is in the index")
+    }
+
+    fn first(&self, hash: u64) -> u64 {
+        self.slots[self.home(hash)]
+    }
+
+    /// Grows, if one more row would fill it.
+    fn make_room(&mut self, hash: u64) {
+        if (self.len + 1) * 100 > self.slots.len() * FULL_PERCENT {
+            let old = std::mem::replace(self, Part::new(self.slots.len() * 5 / 4 + 2 + hash as usize % 4));
+            old.slots.into_taken().for_each(|slot| self.put(slot));
+        }
+    }
+
+    /// Takes a row unless another may have its hash, and returns whether it has.
+    fn put_distinct(&mut self, hash: u64, id: RowId) -> bool {
+        self.make_room(hash);
+        let stops = |&at: &usize| self.slots[at] == VACANT || self.slots[at] >> ID_BITS == hash >> ID_BITS;
+        let at = self.probe(hash).find(stops).expect("no part is full");
+        let is_vacant = self.slots[at] == VACANT;
+        if is_vacant {
+            (self.slots[at], self.len) = (slot(hash, id), self.len + 1);
+        }
+        is_vacant
     }
 
     fn put(&mut self, slot: u64) {

@@ -1,13 +1,44 @@
 //! Fills an empty heap with the rows of a snapshot.
+//!
+//! A source takes no write until that is done. So threads read and hash a segment's runs, and then fill the parts of its tables' indexes.
+//! Only the few rows whose hash another has too are compared, one by one.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, hash::BuildHasher, io, sync::Arc};
+
+use cutwater_store::parallel::{Parallelism, parallel_map};
 
 use super::{
-    Contents, Fate, Heap, Hidden, LOOKUP_BATCH, RUN_BYTES, SMALL_SEGMENT_BYTES, SMALL_SEGMENTS, Segment, Suspects,
-    Table, TableId,
+    Contents, Fate, Heap, Hidden, RUN_BYTES, SMALL_SEGMENT_BYTES, SMALL_SEGMENTS, Segment, Suspects, Table, TableId,
+    identity, row_in,
     segment::{SEGMENT_BLOCKS, records},
     segments::RowId,
 };
+
+/// So many bytes of rows are worth a thread.
+const THREAD_BYTES: u64 = cutwater_runtime::mib(1) as u64;
+/// A server loads several sources at once, and its host may have other servers.
+const MOST_THREADS: usize = 8;
+
+/// Some rows on their way into the indexes.
+#[derive(Default)]
+struct Hashed {
+    rows: BTreeMap<TableId, Vec<(u64, RowId)>>,
+    digest: u64,
+    bytes: u64,
+}
+
+impl Hashed {
+    fn new(tables: &BTreeMap<TableId, Table>, bytes: &[u8], ids: impl Iterator<Item = RowId>) -> Hashed {
+        let (mut hashed, mut buffer) = (Hashed { bytes: bytes.len() as u64, ..Hashed::default() }, Vec::new());
+        for ((id, row, _), row_id) in records(bytes).zip(ids) {
+            let table = tables.get(&id).expect("a snapshot lists the tables of its rows");
+            let hash = table.hasher.hash_one(identity(&table.key, row, &mut buffer));
+            hashed.rows.entry(id).or_default().push((hash, row_id));
+            hashed.digest = hashed.digest.wrapping_add(id.digest(row));
+        }
+        hashed
+    }
+}
 
 /// A heap that has only some of its snapshot's rows.
 pub(crate) struct Loader {
@@ -33,7 +64,10 @@ impl Loader {
     /// Copies in some records.
     pub(crate) fn copy(&mut self, bytes: &[u8]) -> io::Result<()> {
         let ids = Vec::from_iter(records(bytes).map(|(table, row, _)| self.heap.segments.append(table, row)));
-        self.index_all(bytes, ids.into_iter())?;
+        self.index_all(
+            &[Hashed::new(&self.heap.tables, bytes, ids.into_iter())],
+            Parallelism::default().with_at_most(1),
+        )?;
         self.heap.tidy(0)
     }
 
@@ -55,13 +89,16 @@ impl Loader {
         // Only the sum can be trusted, as version 0.6.0 may have counted a row as gone twice, even to below zero.
         let bytes = segment.live_bytes.wrapping_add(segment.dead_bytes);
         (segment.live_bytes, segment.dead_bytes) = (bytes, 0);
-        let (number, mut found) = (self.heap.segments.add(segment), 0);
-        for run in self.heap.segments.get(number).clone().runs(RUN_BYTES) {
-            let run = run?;
-            found += run.records.len() as u64;
-            self.index_all(&run.records, run.places.iter().map(|&place| RowId::new(number, place)))?;
-        }
-        self.heap.segments.count_as_dead(number, bytes - found);
+        let parallelism = Parallelism::default().with_at_most(MOST_THREADS.min((bytes / THREAD_BYTES) as usize));
+        let number = self.heap.segments.add(segment);
+        let (segment, tables) = (self.heap.segments.get(number), &self.heap.tables);
+        let runs = parallel_map(parallelism, segment.run_starts(RUN_BYTES), |block| {
+            let run = segment.run(block, RUN_BYTES)?;
+            Ok(Hashed::new(tables, &run.records, run.places.iter().map(|&place| RowId::new(number, place))))
+        });
+        let runs = runs.into_iter().collect::<io::Result<Vec<_>>>()?;
+        self.index_all(&runs, parallelism)?;
+        self.heap.segments.count_as_dead(number, bytes - runs.iter().map(|run| run.bytes).sum::<u64>());
         Ok(())
     }
 
@@ -92,16 +129,19 @@ impl Loader {
         Ok(Some((heap, suspects)))
     }
 
-    fn index_all(&mut self, bytes: &[u8], ids: impl Iterator<Item = RowId>) -> io::Result<()> {
+    /// Of two rows with one identity, the later stays.
+    fn index_all(&mut self, runs: &[Hashed], parallelism: Parallelism) -> io::Result<()> {
         let Loader { heap: Heap { tables, segments, digest, .. }, unseen, dropped_digest, suspects, .. } = self;
-        let (rows, mut hashes) = (Vec::from_iter(records(bytes).zip(ids)), Vec::new());
-        for batch in rows.chunk_by(|one, other| one.0.0 == other.0.0).flat_map(|same| same.chunks(LOOKUP_BATCH)) {
-            let table = tables.get_mut(&batch[0].0.0).expect("a snapshot lists the tables of its rows");
-            unseen.entry(batch[0].0.0).and_modify(|rows| *rows = rows.saturating_sub(batch.len() as u64));
-            hashes.splice(.., batch.iter().map(|&((_, row, _), _)| table.hash(row)));
-            table.index.touch(hashes.iter().copied());
-            for (&((table_id, row, _), id), &hash) in batch.iter().zip(&hashes) {
-                *digest = digest.wrapping_add(table_id.digest(row));
+        *digest = runs.iter().fold(*digest, |sum, run| sum.wrapping_add(run.digest));
+        for (table_id, table) in tables {
+            let lists = Vec::from_iter(runs.iter().filter_map(|run| Some(&run.rows.get(table_id)?[..])));
+            let count = lists.iter().map(|list| list.len()).sum::<usize>();
+            let doubtful = table.index.insert_distinct(&lists, parallelism.for_rows(count));
+            unseen.entry(*table_id).and_modify(|rows| *rows = rows.saturating_sub(count as u64));
+            table.rows += (count - doubtful.len()) as u64;
+            for id in doubtful {
+                let own = segments.read(id)?.to_vec();
+                let (row, hash) = (row_in(&own), table.hash(row_in(&own)));
                 let Some((earlier, record)) = table.find(segments, hash, row, <[u8]>::to_vec)? else {
                     table.index.insert(hash, id);
                     table.rows += 1;

@@ -268,11 +268,8 @@ impl Segment {
     /// Reads about so many bytes, from the first block at or after this one that has a live row, and shows the records of all such
     /// blocks among them. Gives the next.
     fn scan(&self, from: usize, bytes: usize, mut visit: impl FnMut(usize, &[u8])) -> io::Result<Option<usize>> {
-        let next_live = |from| (from..self.live.len()).find(|&block| self.live[block] != 0);
-        let Some(first) = next_live(from) else { return Ok(None) };
+        let Some(Range { start: first, end }) = self.blocks_of_run(from, bytes) else { return Ok(None) };
         let start = self.span(first).start;
-        let end = self.live.len().min(self.ends.partition_point(|&end| (end as usize) < start + bytes) + 1);
-        let end = if first < SEGMENT_BLOCKS { end.min(SEGMENT_BLOCKS) } else { end };
         let in_file = start..self.span(end - 1).end.min(self.written);
         // If that fails, the blocks are read one by one, as a bad sector among dead rows must not matter.
         let read = if in_file.is_empty() { None } else { self.read(in_file).ok() };
@@ -286,7 +283,24 @@ impl Segment {
                 (None, None) => visit(block, &self.read_block(block)?),
             }
         }
-        Ok(next_live(end))
+        Ok(self.next_live(end))
+    }
+
+    fn next_live(&self, from: usize) -> Option<usize> {
+        (from..self.live.len()).find(|&block| self.live[block] != 0)
+    }
+
+    fn blocks_of_run(&self, from: usize, bytes: usize) -> Option<Range<usize>> {
+        let first = self.next_live(from)?;
+        let start = self.span(first).start;
+        let end = self.live.len().min(self.ends.partition_point(|&end| (end as usize) < start + bytes) + 1);
+        Some(first..if first < SEGMENT_BLOCKS { end.min(SEGMENT_BLOCKS) } else { end })
+    }
+
+    /// The first block of each of its [runs](Segment::runs).
+    pub(super) fn run_starts(&self, bytes: usize) -> impl Iterator<Item = usize> {
+        let next = move |run: &Range<usize>| self.blocks_of_run(run.end, bytes);
+        std::iter::successors(self.blocks_of_run(0, bytes), next).map(|run| run.start)
     }
 
     /// All its live rows, in runs of about so many bytes.
