@@ -403,7 +403,8 @@ impl LogServer {
                 continue;
             }
             let used = usize::from(replica.uses_a_thread());
-            let may_replay = threads - used < REPLAY_THREADS;
+            // Every evaluator waits for the registry, and everybody for the cut log.
+            let may_replay = threads - used < REPLAY_THREADS || !matches!(replica.log, Publisher::Source(_));
             let mut more = true;
             for _ in 0..TASKS_PER_TURN {
                 more = replica.advance(io, &mut self.outlet, may_replay)?;

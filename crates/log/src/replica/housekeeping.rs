@@ -23,6 +23,9 @@ const COMPACTION_RATIO: u64 = 8;
 /// A checkpoint is due after entries of this size, if they are so many times as large as it is. That is what a start replays.
 const CHECKPOINT_BYTES: u64 = cutwater_runtime::mib(8) as u64;
 const CHECKPOINT_RATIO: u64 = 4;
+/// It is also due for this part of that size, once no entry has come for so long. A load is often followed by none for long.
+const LULL_SHARE: u64 = 8;
+const LULL: Duration = Duration::from_secs(2);
 /// It is also due after this long, or after a step of the floor if that is shorter; but never sooner than that after the last.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(60);
 const SHORTEST_INTERVAL: Duration = Duration::from_secs(1);
@@ -48,6 +51,8 @@ pub(super) struct Housekeeping {
     pub(super) image: Option<Image>,
     /// When the last checkpoint was asked for, and the part of each limit at which the next is.
     schedule: Option<(Instant, f64)>,
+    /// The index of its last entry when it was last looked at, and since when that has been so.
+    last_seen: Option<(u64, Instant)>,
     /// The index at the last floor for which a replay was considered.
     considered: u64,
     not_before: Option<Instant>,
@@ -188,8 +193,12 @@ impl Replica {
         let (entries, heap) = (store.bytes_after(index), applier.state.heap().expect("a source's state"));
         // The last checkpoint before a lull comes after the cleaning, or it would keep what that frees.
         let is_time = now - asked >= interval.mul_f64(share) && !heap.is_cleaning();
+        let end = applier.state.head.end.index;
+        let (_, since) = *own.last_seen.insert(own.last_seen.filter(|&(seen, _)| seen == end).unwrap_or((end, now)));
+        let is_lull = now - since >= LULL.mul_f64(share) && !heap.is_cleaning();
+        let enough = if is_lull { CHECKPOINT_BYTES / LULL_SHARE } else { CHECKPOINT_BYTES };
         let is_due = std::mem::take(&mut own.has_repaired)
-            || entries as f64 >= share * CHECKPOINT_BYTES.max(CHECKPOINT_RATIO * size) as f64
+            || entries as f64 >= share * enough.max(CHECKPOINT_RATIO * size) as f64
             || is_time && is_worth_writing(size, entries.saturating_add(row_bytes.saturating_sub(heap.bytes())));
         if is_due {
             (own.wants_image, own.schedule, self.idle_at) = (true, None, None);
