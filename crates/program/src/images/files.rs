@@ -58,6 +58,12 @@ impl ImageId {
         ids
     }
 
+    /// The latest image in the folder of another node, which goes on working.
+    pub(super) fn latest_in(disk: &dyn Disk) -> Option<Prefix> {
+        let id = disk.list().ok()?.iter().filter_map(|name| ImageId::parse(name)).max()?;
+        Prefix::whole(disk, id.name("")).ok().filter(|it| it.length > 0)
+    }
+
     pub(super) fn parse(name: &str) -> Option<ImageId> {
         let mut numbers = name.strip_prefix(PREFIX)?.split('-').map(|digits| u64::from_str_radix(digits, 16).ok());
         let id = ImageId { cut: Cut(numbers.next()??), history: numbers.next()??, nonce: numbers.next()?? };

@@ -3,7 +3,7 @@
 //! One that has moved or lost its disk fetches its *twin's* folder: that of the same worker of another copy. It then starts as the twin
 //! would after a kill, and so evaluates none of the cuts since the floor again.
 //!
-//! A staged version fetches an image of its predecessor, and [adopts](cutwater_engine::Adoption) the tables that the two share.
+//! A staged version reads an image of its predecessor, in place if its host has one. It [adopts](cutwater_engine::Adoption) the tables that the two share.
 //! It still loads its inputs, at the same cut as without that. Only a load from scratch can have a revision refused.
 
 use std::{io, time::SystemTime};
@@ -17,7 +17,7 @@ use cutwater_stream::Stream;
 use cutwater_topology::{Catalog, NodeKind, Program, ProgramId, Publisher};
 
 use super::{files, files::ImageId};
-use crate::{Pending, ProgramNode, gap::OwnGaps, limits::Standing};
+use crate::{Pending, ProgramNode, Setup, gap::OwnGaps, limits::Standing};
 
 pub(super) enum Handover {
     Twin(Fetch),
@@ -34,6 +34,16 @@ pub(super) struct Predecessor {
     rules: u64,
     /// Once it has offered an image.
     adoption: Option<Adoption>,
+}
+
+impl Predecessor {
+    /// Finds what could be adopted, and returns whether an image of this size is of use.
+    fn is_worth_reading(&mut self, setup: &Setup, bytes: u64) -> bool {
+        let old = Share::new(&self.program.plan, setup.kind.partition());
+        let new = (&setup.share.plan, &setup.program.tenant_columns);
+        self.adoption = Adoption::new((&old.plan, &self.program.tenant_columns), new, setup.steps.parallelism);
+        self.adoption.is_some() && bytes <= setup.limits(Standing::Finished).memory
+    }
 }
 
 impl ProgramNode {
@@ -54,17 +64,28 @@ impl ProgramNode {
                 std::collections::BTreeSet::<(bool, NodeId)>::from_iter(each).into_iter().map(|(_, node)| node),
             )
         };
-        let images = self.images.as_mut().expect("it has images");
+        let images = self.images.as_ref().expect("it has images");
         let mut present = catalog.network().programs.iter();
-        images.handover = match present.find(|(_, it)| it.name == self.setup.program.name) {
+        let handover = match present.find(|(_, it)| it.name == self.setup.program.name) {
             Some((&id, old)) if self.span.is_staged => {
-                let predecessor = Predecessor { program: old.clone(), rules: catalog.rules_digest(id), adoption: None };
-                let fetch = Fetch::new(Want::Image, workers(id), images.reserve);
-                Some(Handover::Predecessor(fetch, predecessor.into(), self.runner.lend()))
+                let mut from = Predecessor { program: old.clone(), rules: catalog.rules_digest(id), adoption: None };
+                let (donors, evaluator, layout) = (workers(id), self.runner.lend(), &catalog.layout);
+                let near = donors.iter().map(|&it| layout.node(it)).filter(|it| it.host == layout.node(self.me).host);
+                let mut folders = near.filter_map(|node| (images.imaging.folder_of)(&node.name));
+                let image = folders.find_map(|folder| ImageId::latest_in(&*folder));
+                match image.filter(|image| from.is_worth_reading(&self.setup, image.length)) {
+                    Some(image) => Some(self.adopt(io, image, from, evaluator)),
+                    None => Some(Handover::Predecessor(
+                        Fetch::new(Want::Image, donors, images.reserve),
+                        from.into(),
+                        evaluator,
+                    )),
+                }
             }
             _ if self.span.is_staged => None,
             _ => Fetch::of_folder(&*io.disk(), workers(program), images.reserve).map(Handover::Twin),
         };
+        self.images.as_mut().expect("it has images").handover = handover;
     }
 
     /// Takes an event on a link of `Service::Transfer`.
@@ -88,13 +109,9 @@ impl ProgramNode {
         }
         match &mut images.handover {
             Some(Handover::Twin(fetch)) => fetch.handle(io, (link, event), |_| true),
-            Some(Handover::Predecessor(fetch, predecessor, _)) => fetch.handle(io, (link, event), |bytes| {
-                let Predecessor { program, adoption, .. } = &mut **predecessor;
-                let (old, new) = (Share::new(&program.plan, setup.kind.partition()), &setup.share);
-                let (old, new) = ((&old.plan, &program.tenant_columns), (&new.plan, &setup.program.tenant_columns));
-                *adoption = Adoption::new(old, new, setup.steps.parallelism);
-                adoption.is_some() && bytes <= setup.limits(Standing::Finished).memory
-            }),
+            Some(Handover::Predecessor(fetch, from, _)) => {
+                fetch.handle(io, (link, event), |bytes| from.is_worth_reading(setup, bytes))
+            }
             _ => {
                 io.close(link);
                 Ok(())
@@ -119,7 +136,10 @@ impl ProgramNode {
                     self.runner.give_back(evaluator);
                     (None, Instant::START)
                 }
-                Fetched::Files(files) => (Some(self.adopt(io, files, *predecessor, evaluator)), Instant::NEVER),
+                Fetched::Files(mut files) => {
+                    transfer::discard(&*io.disk(), &files);
+                    (Some(self.adopt(io, files.swap_remove(0), *predecessor, evaluator)), Instant::NEVER)
+                }
             },
             Handover::Adopting(mut job) => match job.finished() {
                 None => (Some(Handover::Adopting(job)), Instant::NEVER),
@@ -158,20 +178,13 @@ impl ProgramNode {
         Ok(())
     }
 
-    fn adopt(
-        &self,
-        io: &mut dyn Io,
-        files: Vec<Prefix>,
-        from: Predecessor,
-        mut evaluator: Box<DeltaRules>,
-    ) -> Handover {
-        transfer::discard(&*io.disk(), &files);
-        let labeller = ImageId::parse(&files[0].name).map(|id| self.labeller(id, from.rules, &from.program));
+    fn adopt(&self, io: &mut dyn Io, image: Prefix, from: Predecessor, mut evaluator: Box<DeltaRules>) -> Handover {
+        let labeller = ImageId::parse(&image.name).map(|id| self.labeller(id, from.rules, &from.program));
         let parallelism = self.setup.steps.parallelism;
         Handover::Adopting(Job::start(io, move || {
             let adopted =
                 from.adoption.zip(labeller).ok_or(io::ErrorKind::InvalidData.into()).and_then(|(adoption, label)| {
-                    files::read(label(), &*files[0].file, parallelism, |reader| adoption.fill(&mut evaluator, reader))
+                    files::read(label(), &*image.file, parallelism, |reader| adoption.fill(&mut evaluator, reader))
                 });
             (evaluator, adopted.map(|(loaded_at, ())| loaded_at))
         }))

@@ -52,6 +52,8 @@ const BYTES_PER_SECOND: u64 = 16 << 20;
 /// The disk is asked to write so much of a new image in each such interval. All at once would hold up the syncs of the logs.
 const WRITEBACK_BYTES: u64 = 2 << 20;
 const WRITEBACK_INTERVAL: Duration = Duration::from_millis(32);
+/// A stream's last cuts are written at its first turn after this long. An evaluator's manifest is of a cut that is over a second old.
+const FLUSH_INTERVAL: Duration = Duration::from_millis(750);
 /// After each attempt in a row that has failed, the next waits twice as long, up to so many times.
 const MOST_DOUBLINGS: u32 = 6;
 
@@ -74,13 +76,25 @@ pub struct Imaging {
     pub first_audit: Duration,
     /// Asks the host for so many bytes for that.
     pub room: fn(u64) -> Room,
+    /// Opens the folder of another node of the host, by its name.
+    pub folder_of: fn(&str) -> Option<Box<dyn Disk>>,
 }
 
 impl Imaging {
     /// The usual settings.
     pub fn new(rules: u64, build: fn() -> u64, room: fn(u64) -> Room) -> Imaging {
         let [delay, renewal, audit, first_audit] = [3, 60, 6 * 3600, 60].map(Duration::from_secs);
-        Imaging { rules, build, least_bytes: mib(4) as u64, delay, renewal, audit, first_audit, room }
+        Imaging {
+            rules,
+            build,
+            least_bytes: mib(4) as u64,
+            delay,
+            renewal,
+            audit,
+            first_audit,
+            room,
+            folder_of: |_| None,
+        }
     }
 }
 
@@ -121,6 +135,7 @@ pub(crate) struct Images {
     planned: Option<Instant>,
     room_due: Instant,
     writeback_due: Instant,
+    flush_due: Instant,
     counts: ImageCounts,
 }
 
@@ -290,6 +305,7 @@ impl ProgramNode {
             planned: None,
             room_due: Instant::START,
             writeback_due: Instant::START,
+            flush_due: Instant::START,
             counts: ImageCounts::default(),
         }));
         let ids = ImageId::list(&*io.disk());
@@ -331,10 +347,31 @@ impl ProgramNode {
     pub(crate) fn tend_images(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         self.images.iter_mut().for_each(|images| images.donations.poll(io));
         let deadline = self.advance_handover(io)?;
-        if !self.images.as_ref().is_some_and(|images| images.has_work(self.runner.idle_evaluator())) {
+        let has_work = self.images.as_ref().is_some_and(|images| images.has_work(self.runner.idle_evaluator()));
+        // Only a large network has relays.
+        if has_work || !self.relay_of.is_empty() {
+            self.flush_if_due(io)?;
+        }
+        if !has_work {
             return Ok(deadline);
         }
         Ok(deadline.min(self.audit(io)?).min(self.keep_images(io)?))
+    }
+
+    /// Writes the cuts that its stream and its tails have only in memory. After a kill of all, its readers then load from its files while it
+    /// is still loading itself, and its own restore waits for no input. It sets no timer, as no cut comes without a turn.
+    fn flush_if_due(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
+        let Some(images) = self.images.as_mut().filter(|it| io.now() >= it.flush_due && !self.is_mid_cut) else {
+            return Ok(());
+        };
+        images.flush_due = io.now() + FLUSH_INTERVAL;
+        if !images.has_room_for(0) {
+            return Ok(());
+        }
+        if images.kept.last_mut().is_some_and(|it| it.tail.flush().is_err()) {
+            images.discard();
+        }
+        Ok(self.outlet.stream_mut(self.publisher).flush()?)
     }
 
     /// The digest of its rules.

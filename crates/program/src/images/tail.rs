@@ -111,9 +111,10 @@ impl Tail {
         }
     }
 
-    fn flush(&mut self) -> io::Result<()> {
+    /// Writes what it holds.
+    pub(super) fn flush(&mut self) -> io::Result<()> {
         self.mark();
-        self.file.append(&std::mem::take(&mut self.buffer))
+        if self.buffer.is_empty() { Ok(()) } else { self.file.append(&std::mem::take(&mut self.buffer)) }
     }
 
     /// Writes what it holds, if the floor has risen.
