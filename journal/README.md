@@ -277,6 +277,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Opening format 12](opening-format-12.md)
 - [Pins: one rule for every past answer](pins.md)
 - [Images: a restart costs what has changed](images.md)
+- [Audits: tables from an image are soon replaced](audits.md)
 - [Handovers: a move copies, and a revision keeps its tables](handovers.md)
 - [The archive is the logs' own entries, in a chain of objects](the-archive.md)
 - [Rules read real values](real-values.md)

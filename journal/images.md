@@ -41,15 +41,12 @@ Writing at SIGTERM was dropped: most restarts that matter are kills, and a plann
 | a checksum of each block, seeded by a label | damage, and an image of another cut, history, plan, build or seed | with the read |
 | every row, index entry and text is found by its hash | a word or a text that has changed in memory | a pass at the restore |
 | the outputs' digest equals the stream's | anything that shows in an output, and any mistake in the tail | a pass over both at the restore |
-| a standby loads from scratch every 6 to 12 hours | counts and sums that show in no output; and a stream that is wrong | a load, and no further memory |
+| [an audit](audits.md), soon after a restore and every 6 to 12 hours | counts and sums that show in no output; and a stream that is wrong | a load |
 
 These were weighed and left:
 - **Running digests of every table** would catch a flipped count at once, but add a hash to each derivation, and see no mistake of logic.
 - **Deriving everything again before each write** costs half a load. Within 5% of the CPU, images would then be so rare that their tails took longer than a load.
 - **Checking at the write** costs as much at every image as it now does at every restart, and would not cover the tail.
-- **An audit beside the live tables** would double the memory.
-
-So a count or a sum that is corrupt, and shows in no output, can outlast a restart until the next audit.
 
 A digest that differs ends the process. That is louder than a quiet load, and lets the simulation tell a bug in the tail from an ordinary doubt.
 
