@@ -12,7 +12,11 @@ mod resting;
 mod throttles;
 pub(crate) mod waiting;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use cutwater_control::FLOOR_STEPS;
 use cutwater_log_client::Reporter;
@@ -57,6 +61,8 @@ const TASKS_PER_TURN: usize = 4;
 const SLEEPERS_PER_TICK: usize = 32;
 /// How often the disk's free space is checked.
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A stream is written ahead of need only if the disk has room for a compaction of this size.
+const FLUSH_ROOM: u64 = cutwater_runtime::mib(8) as u64;
 /// The longest time between two checkpoints. With a short retention they come at each step of the floor. A checkpoint
 /// syncs all that was archived since the last, and writes wait behind that, so many small ones are better than a few.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(3);
@@ -291,6 +297,7 @@ impl LogServer {
         self.next_tick = io.now() + TICK;
         if io.now() >= self.next_disk_check {
             self.check_disk(io)?;
+            self.flush_for_evaluators(io)?;
         }
         self.drop_a_log(io)?;
         self.take_stock()?;
@@ -356,6 +363,18 @@ impl LogServer {
         self.disk.update(io.now(), io.disk().free_bytes()?, reserve, in_flight as u64);
         self.peers.broadcast(&Envelope::Usage(self.disk.space.usage()), false);
         Ok(())
+    }
+
+    /// Writes the last cuts of the streams that evaluators read. After a kill of all, those then load while the logs are still replaying.
+    /// Only a large network has relays, and takes long enough for that to matter.
+    fn flush_for_evaluators(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
+        let is_large = !self.catalog.layout.relays(0).is_empty();
+        if !is_large || self.wal.is_slow(io.now()) || io.disk().check_room_to_compact(FLUSH_ROOM).is_err() {
+            return Ok(());
+        }
+        let viewed = self.catalog.network().views.values().flat_map(|view| &view.from).map(|from| from.publisher);
+        let logs = BTreeSet::from_iter(viewed.chain([Publisher::Registry]).filter(|&log| self.find(log).is_some()));
+        logs.into_iter().try_for_each(|log| Ok(self.outlet.stream_mut(log).flush()?))
     }
 
     /// The logs that it has set files of aside, or is being sent what it lacks of; all of them if it began empty.
