@@ -24,7 +24,7 @@ It does not go through the staging of an ordinary load, which nets and spills ro
 
 - It runs at niceness 13, and starts 60 to 120 s after the restore, when a cluster that has restarted has caught up.
 - A host has one at a time, by a lock on the folder of its nodes. So memory grows by one program, and not by all.
-- It starts only if the machine and its cgroups have twice the tables' size to spare. Otherwise, or after three failures, the first option is used, without the turns: a wait is better than a wrong diff.
+- It starts only if the machine and its cgroups have twice the tables' size to spare. Otherwise, or after three failures, the first option is used: a wait is better than a wrong diff. The turns are by time alone: a copy that is read waits five minutes, so that its standby goes first.
   A copy that is read, and whose tables have been in no image, skips that. It is no worse off than in 0.7.0.
 - The images are of the old tables, and are discarded with them. A first copy under steady traffic then has none, as after a load.
 

@@ -25,6 +25,8 @@ use crate::ProgramNode;
 
 /// After so many successors in a row have failed, the copy loads again.
 const MOST_FAILURES: u32 = 3;
+/// A copy that is read does that only so many times [`Imaging::first_audit`] after its restore.
+const READ_PATIENCE: u32 = 5;
 
 /// Gives whether an evaluation from scratch has come to the stream's rows.
 pub(super) type Check = Job<io::Result<bool>>;
@@ -139,20 +141,24 @@ impl ProgramNode {
             }
             _ => (images.imaging.room)(2 * live.bytes()),
         };
+        // Readers wait for a load. Tables that have been in no image are not worth that, and others only once the standby has had its turn.
+        let overdue = images.audits.inherited_at.map(|at| at + images.imaging.first_audit * READ_PATIENCE);
         match room {
             Room::Granted(room) => {
                 tracing::info!("derives its tables from scratch beside those that it has");
                 let successor = Successor::new(&self.setup, (&self.inlet, live), &self.absences.latest, room);
                 images.audits.successor = Some(Box::new(successor));
             }
-            // Readers wait for a load. Tables that have been in no image are not worth that.
-            Room::Lacking if images.audits.inherited_at.is_some() || self.deferral.is_unread_standby() => {
+            Room::Lacking if self.deferral.is_unread_standby() || overdue.is_some_and(|it| io.now() >= it) => {
                 tracing::info!("loads again, to check its stream");
                 images.counts.audits += 1;
                 self.start_again(io);
             }
             Room::Lacking => {
-                (images.audits.failures, images.audits.not_before) = (0, io.now() + images.imaging.audit / 8)
+                images.audits.not_before = overdue.unwrap_or(io.now() + images.imaging.audit / 8);
+                if overdue.is_none() {
+                    images.audits.failures = 0;
+                }
             }
             Room::Taken => images.audits.not_before = io.now() + images.imaging.delay.mul_f64(images.audits.spread),
         }

@@ -250,7 +250,7 @@ fn an_audit_heals_a_corruption_that_shows_in_no_output() {
 #[test_case(1, has_room; "a standby that is read")]
 #[test_case(0, lacks_room; "a first copy without the memory")]
 fn a_restart_from_an_image_heals_a_corruption_that_shows_in_no_output(copy: usize, room: fn(u64) -> Room) {
-    Story::tell_with((NEVER, Duration::from_secs(3), room), async |story| {
+    Story::tell_with((NEVER, Duration::from_secs(1), room), async |story| {
         let (copy, other) = (story.copies[copy], story.copies[1 - copy]);
         story.corrupt(copy, ["p", "stray"]).await;
         story.cluster.world().kill(other);
