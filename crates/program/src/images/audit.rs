@@ -188,8 +188,10 @@ impl ProgramNode {
             _ => images.audits.note_scratch(io.wall_clock()),
         }
         if is_comparable && self.runner.profile().bytes() >= images.imaging.least_bytes {
-            let rows = rows.to_vec().into_iter();
-            self.check_stream(io, move || rows.map(|(output, rows)| Digest::of(output, &rows.into_changes())).sum());
+            let rows = rows.to_vec();
+            self.check_stream(io, move || {
+                rows.into_iter().map(|(output, rows)| Digest::of(output, &rows.into_changes())).sum()
+            });
         }
     }
 
