@@ -269,6 +269,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 ## Version 0.8
 
 - [One suite for four clients, and a client in Go](one-suite-for-four-clients.md)
+- [Following the manual as it is written](following-the-runbooks.md)
 - [Large events in parts](large-events-in-parts.md)
 - [Connectors for other people's software](connectors-for-other-software.md)
 - [Breaking the fixes of 0.8](breaking-the-fixes-of-0.8.md)
