@@ -498,3 +498,4 @@ Each entry says how the bug showed, who found it, what caused it, how it was fix
 - [Bug 900: a corrupt count outlasted restarts](../audits.md)
 - [Bug 940: the console called a held cluster healthy](bug-940-the-console-called-a-held-cluster-healthy.md)
 - [Bug 930: the Rust client took a refusal that was cut off for a proxy's](bug-930-a-refusal-that-was-cut-off.md)
+- [Bug 910: a fork serves cuts that a verdict then voids](bug-910-a-fork-serves-cuts-that-a-verdict-voids.md)

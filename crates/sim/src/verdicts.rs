@@ -1,5 +1,7 @@
 //! Runs in which storms take a tenant's queries beyond its quota and back, while its evaluators restart, lose their disks and pause.
 //!
+//! In some, two of the queries read a program that fails now and then, or that stands still, so that the others are forked.
+//!
 //! Every event must have the answers of its position, any two readings must agree, and each query must come back by itself.
 
 use std::{
@@ -22,15 +24,15 @@ use cutwater_protocol::{
     watch::{Piece, PieceKind, RowRun},
 };
 use cutwater_rows::Sign;
-use cutwater_runtime::simulated::World;
-use cutwater_topology::{Network, NodeKind, Placement, SourceId};
+use cutwater_runtime::{NodeId, simulated::World};
+use cutwater_topology::{Network, NodeKind, Placement, ProgramId, Publisher, SourceId};
 use fastrand::Rng;
 
 use crate::{
     Summary,
     cluster::{Cluster, alongside, join_all, task},
     failures::symbol,
-    random_network::{RandomNetwork, View},
+    random_network::{COLUMNS, Program, RandomNetwork, View},
     scenario::{any_window, fail_on_timeout, random_duration},
     transport::{Exchange, back_off, code, is_inconclusive, retry},
     writer::encode,
@@ -41,15 +43,26 @@ const LONG_RETENTION: Duration = Duration::from_secs(3600);
 const TENANT: &str = "ada";
 /// Each has the rows of its name. The last never has many.
 const QUERIES: [&str; 5] = ["a", "b", "c", "d", "calm"];
+/// A row with the last makes the program fail.
+const KEYS: [&str; 6] = ["a", "b", "c", "d", "calm", "fails"];
 const QUOTA_ROWS: u64 = 60;
 
-/// By query, the numbers that its rows have.
-type State = [Range<usize>; QUERIES.len()];
+/// By key, the numbers that its rows have.
+type State = [Range<usize>; KEYS.len()];
 /// For each list of queries and each cut with a diff, whether that was merged, and the cursor before it.
 type Diffs = BTreeMap<(Vec<usize>, Cut), (bool, Cut)>;
 
+/// What befalls the program that the queries `c` and `d` read.
+#[derive(Clone, Copy, PartialEq)]
+enum Upstream {
+    Nothing,
+    Fails,
+    Lags,
+}
+
 struct Run {
     cluster: Cluster,
+    program: Upstream,
     /// By position.
     states: RefCell<Vec<State>>,
     diffs: RefCell<Diffs>,
@@ -65,14 +78,18 @@ struct Version {
 /// Runs a seed of this kind, and panics if it breaks a promise.
 pub fn run_with_verdicts(seed: u64) -> Summary {
     let rng = &mut Rng::with_seed(seed);
-    let views = vec![View { from: vec![(0, 0)], public: rng.u8(..4) == 0 }];
-    let spec = RandomNetwork { sources: 1, views, ..RandomNetwork::default() };
+    let fails = format!(r#"e(t, "", "") :- l(t, "fails", _), {} + strlen(t) < 0."#, i64::MAX);
+    let rules = format!(".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b). {fails}");
+    let programs = vec![Program { rules, workers: 1, inputs: vec![vec![(0, 0)]], runs_away: false }];
+    let views = [0, 1].map(|node| View { from: vec![(node, 0)], public: rng.u8(..4) == 0 }).into();
+    let spec = RandomNetwork { sources: 1, programs, views, ..RandomNetwork::default() };
+    let program = [Upstream::Nothing, Upstream::Fails, Upstream::Lags][rng.usize(..3)];
     let mut network = Network::check(&spec.definition()).unwrap();
     network.quotas.default.rows = QUOTA_ROWS;
     let (placement, retention) =
         (Placement { shards: Some(1), ..Placement::default() }, [3 * SECOND, LONG_RETENTION][rng.usize(..2)]);
     let cluster = Cluster::of(World::new(seed), network, spec, &placement, retention);
-    let run = &Run { cluster, states: vec![State::default()].into(), diffs: RefCell::default() };
+    let run = &Run { cluster, program, states: vec![State::default()].into(), diffs: RefCell::default() };
     run.cluster.block_on(async {
         run.register().await;
         let all = Vec::from_iter(0..QUERIES.len());
@@ -86,10 +103,16 @@ pub fn run_with_verdicts(seed: u64) -> Summary {
 }
 
 impl Run {
+    /// A fork has only some of the queries, so it may serve cuts at which its tenant then fails one. That is bug 910.
+    fn may_void_cuts(&self) -> bool {
+        self.program == Upstream::Lags
+    }
+
     async fn register(&self) {
         fail_on_timeout(&self.cluster, "a query is not registered");
         for name in QUERIES {
-            let text = format!(r#".decl answer(b: symbol) .output answer answer(b) :- v0(_, "{name}", b)."#);
+            let view = usize::from(matches!(name, "c" | "d"));
+            let text = format!(r#".decl answer(b: symbol) .output answer answer(b) :- v{view}(_, "{name}", b)."#);
             ask(&self.cluster, Request::register(&self.cluster.network, TENANT.into(), name.into(), text).unwrap())
                 .await;
         }
@@ -107,18 +130,19 @@ impl Run {
         for _ in 0..60 {
             fail_on_timeout(&self.cluster, "a write is not answered");
             let mut state = self.states.borrow().last().expect("the first").clone();
-            for (query, rows) in state.iter_mut().enumerate() {
+            for (query, rows) in state.iter_mut().take(QUERIES.len()).enumerate() {
                 let most = if query < 4 && rng.u8(..6) == 0 { 80 } else { 6 };
                 if rng.u8(..3) == 0 {
                     let start = rng.usize(..4);
                     *rows = start..start + rng.usize(..most);
                 }
             }
+            state[QUERIES.len()] = 0..usize::from(self.program == Upstream::Fails && rng.u8(..5) == 0);
             self.write(state).await;
             let longest = [SECOND / 100, SECOND / 4, 6 * SECOND][rng.usize(..3)];
             self.cluster.sleep(random_duration(&mut rng, longest)).await;
         }
-        self.write(std::array::from_fn(|_| 2..5)).await;
+        self.write(std::array::from_fn(|key| if key < QUERIES.len() { 2..5 } else { 0..0 })).await;
         self.cluster.closing.set(true);
         fail_on_timeout(&self.cluster, "a query that fits does not come back");
     }
@@ -126,9 +150,9 @@ impl Run {
     async fn write(&self, state: State) {
         let last = self.states.borrow().last().expect("the first").clone();
         let rows = |sign, of: &State, but: &State| {
-            let numbers = (0..QUERIES.len()).flat_map(|at| of[at].clone().map(move |number| (at, number)));
+            let numbers = (0..KEYS.len()).flat_map(|at| of[at].clone().map(move |number| (at, number)));
             let numbers = numbers.filter(|(at, number)| !but[*at].contains(number));
-            let row = |(at, number): (usize, usize)| (0, [TENANT, QUERIES[at], &number.to_string()].map(symbol).into());
+            let row = |(at, number): (usize, usize)| (0, [TENANT, KEYS[at], &number.to_string()].map(symbol).into());
             encode(sign, &Vec::from_iter(numbers.map(row)), [0, 1])
         };
         let (inserts, deletes) = (rows(Sign::Insert, &state, &last), rows(Sign::Delete, &last, &state));
@@ -145,14 +169,17 @@ impl Run {
         let evaluators = Vec::from_iter(cluster.nodes().into_iter().filter(is_evaluator));
         loop {
             cluster.sleep(random_duration(&mut rng, 8 * SECOND)).await;
+            if self.program == Upstream::Lags && rng.bool() {
+                let copies = cluster.layout.copies(Publisher::Program(ProgramId(0)));
+                let _paused = Vec::from_iter(copies.into_iter().map(|node| Paused::new(cluster, node)));
+                cluster.sleep(random_duration(&mut rng, 20 * SECOND)).await;
+            }
             for &node in &evaluators {
                 match rng.u8(..8) {
                     0 => cluster.world().restart_empty(node),
                     1 | 2 => cluster.world().restart(node),
                     3 => {
-                        // The pause must end even if this task does not go on.
-                        cluster.world().pause(node);
-                        let _resume = Resume(cluster, node);
+                        let _paused = Paused::new(cluster, node);
                         cluster.sleep(random_duration(&mut rng, 3 * SECOND)).await;
                     }
                     _ => {}
@@ -171,15 +198,16 @@ impl Run {
             if self.cluster.retention == LONG_RETENTION && rng.u8(..6) == 0 && !self.cluster.closing.get() {
                 versions.truncate(rng.usize(..=versions.len()).max(1));
             }
-            if !self.read((queries, is_named), &mut versions, &mut rng).await {
+            let is_gone = !self.read((queries, is_named), &mut versions, &mut rng).await;
+            if is_gone && !self.may_void_cuts() {
                 assert!(self.cluster.retention < LONG_RETENTION, "promise 3: a cursor is gone within the retention");
                 assert_ne!(
                     versions.last().map(|it| it.at.cut),
                     acknowledged,
                     "promise 3: an acknowledged cursor is gone"
                 );
-                versions.clear();
             }
+            versions.retain(|_| !is_gone);
             // A query has one cursor of its own, which only this reader moves.
             if let Some(last) = versions.last().filter(|_| queries == [1, 4]) {
                 let (queries, cursor) = (names(queries), last.at.cursor.parse().expect("a cursor"));
@@ -213,6 +241,7 @@ impl Run {
             match reply {
                 Reply::Opened(_) | Reply::Sources(_) => {}
                 Reply::Queries(change) => assert_eq!(change.names, names(queries)),
+                Reply::Notice(notice) if notice.code == "program_failed" => assert!(self.program == Upstream::Fails),
                 Reply::Notice(notice) => assert!(is_named && notice.code == "query_failed", "{notice:?}"),
                 Reply::Piece(at, piece) => {
                     exchange.credit(piece.weight());
@@ -265,7 +294,9 @@ impl Run {
     /// Promise 3: within the retention, no reader has gone past a diff that another has had. Returns how many were merged.
     fn readings_agree(&self) -> usize {
         let diffs = self.diffs.borrow();
-        for ((queries, cut), &(_, after)) in diffs.iter().filter(|_| self.cluster.retention == LONG_RETENTION) {
+        for ((queries, cut), &(_, after)) in
+            diffs.iter().filter(|_| self.cluster.retention == LONG_RETENTION && !self.may_void_cuts())
+        {
             let passed = diffs.range((queries.clone(), after.next())..(queries.clone(), *cut)).next();
             assert_eq!(passed, None, "promise 3: another reader goes from cut {after} to {cut}");
         }
@@ -273,9 +304,17 @@ impl Run {
     }
 }
 
-struct Resume<'a>(&'a Cluster, cutwater_runtime::NodeId);
+/// A node's pause, which ends even if its task does not go on.
+struct Paused<'a>(&'a Cluster, NodeId);
 
-impl Drop for Resume<'_> {
+impl<'a> Paused<'a> {
+    fn new(cluster: &'a Cluster, node: NodeId) -> Self {
+        cluster.world().pause(node);
+        Paused(cluster, node)
+    }
+}
+
+impl Drop for Paused<'_> {
     fn drop(&mut self) {
         if !std::thread::panicking() {
             self.0.world().resume(self.1);

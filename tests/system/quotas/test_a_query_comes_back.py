@@ -4,6 +4,7 @@ import time
 
 import pytest
 from harness import Cluster, events, eventually
+from harness.command import start
 from harness.steps import apply, await_floor, ended, is_served, numbers, read
 
 NETWORK = 'sources.s.schema = "s.dl"\nviews.e = { from = "s.e", public = true }\nquotas.t.rows = %d\n'
@@ -85,6 +86,18 @@ def test_a_subscription_waits_and_goes_on_once_the_quota_is_raised():
         apply(cluster, {"network.toml": NETWORK % 1000})
         diff = next(live)
         assert diff["merged"] and changes(diff) == {"insert": STORM, "delete": [[0]]}
+
+
+def test_the_command_watch_waits_and_goes_on():
+    with Cluster(FILES) as cluster:
+        begin(cluster)
+        watch = start(cluster, "watch", "q", "--tenant", "t", "--count", 2)
+        eventually(lambda: "snapshot" in watch.said())
+        cluster.write("s", insert={"e": [*STORM, [777777]]})
+        eventually(lambda: "waiting until it fits again" in watch.said())
+        cluster.write("s", delete={"e": STORM})
+        eventually(watch.has_ended)
+        assert watch.process.returncode == 0 and "777777" in watch.said(), watch.said()
 
 
 def test_a_query_that_has_failed_before_a_backup_comes_back_after_the_restore():

@@ -196,8 +196,9 @@ def test_the_readers_of_keys_that_grow_take_no_other_reader_with_them_and_come_b
         uses = [["t", 0, 0], ["t", 99, 99], *(["t", n, key] for n in large for key in (0, n))]
         begin(cluster, queries, entry=entries(99, 36_000), uses=uses)
         rows = entries(0, 5000) + [row for key in large for row in entries(key, 4500)]
-        names = ended(cluster, cluster.write("s", insert={"entry": rows}), queries)
-        assert names and "still" not in names
+        position = cluster.write("s", insert={"entry": rows})
+        assert "still" not in ended(cluster, position, queries)
+        eventually(lambda: ended(cluster, position, queries) == [f"large{n}" for n in large])
         all_come_back(cluster, queries, delete={"entry": rows})
 
 
