@@ -44,10 +44,12 @@ const BURST: u32 = 4;
 
 /// Between these two loads, in CPU time a second, the interval grows from the shortest to that of the aim.
 const LOADS: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(2);
-/// What a commit and the way through the programs take, however little a cut has.
-const LEAST_WAIT: Duration = Duration::from_millis(10);
-/// So many fifths of the remaining wait are the interval. The rest is for the beat, for cuts that take longer as they grow, and for the tail.
+/// What two commits and the way through the programs take at the 99th percentile, on a machine that is now and then disturbed.
+const SET_ASIDE: Duration = Duration::from_millis(30);
+/// So many fifths of the remaining wait are the interval. The rest is for the beat, and for cuts that take longer as they grow.
 const INTERVAL_FIFTHS: u32 = 2;
+/// A shorter interval than this gains little, so a wait that leaves no more still gets a fifth of itself, up to this.
+const SHORT_INTERVAL: Duration = Duration::from_millis(4);
 /// An interval has at least so many beats. A longer beat than the longest saves no more.
 const BEATS: u32 = 4;
 const LONGEST_BEAT: Duration = Duration::from_millis(2);
@@ -79,7 +81,10 @@ impl Aim {
     /// The interval under load, where CPU is to spare.
     fn interval(self) -> Duration {
         match self {
-            Aim::Wait(wait) => (wait.saturating_sub(LEAST_WAIT) / 5 * INTERVAL_FIFTHS).min(*SLOWEST.end()),
+            Aim::Wait(wait) => {
+                let least = (wait / 5).min(SHORT_INTERVAL);
+                (wait.saturating_sub(SET_ASIDE) / 5 * INTERVAL_FIFTHS).clamp(least, *SLOWEST.end())
+            }
             Aim::Pace(pace) => pace,
         }
     }
@@ -285,7 +290,8 @@ mod tests {
             })
         };
         let ms = Duration::from_millis;
-        assert_eq!(intervals(Aim::Wait(ms(50))), [1, 1, 1, 1, 1, 8, 8, 16, 1]);
+        assert_eq!(intervals(Aim::Wait(ms(70))), [1, 1, 1, 1, 1, 8, 8, 16, 1]);
+        assert_eq!([10, 20, 40, 50, 9000].map(|wait| Aim::Wait(ms(wait)).interval().as_millis()), [2, 4, 4, 8, 400]);
         assert_eq!([Aim::Wait(ms(0)), Aim::Pace(ms(7))].map(intervals), [[1; 9], [7; 9]]);
     }
 
