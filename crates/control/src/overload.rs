@@ -2,7 +2,8 @@
 //!
 //! A copy is *overloaded* once its lag has kept growing. If it is its unit's best, the unit's sources share what it has lately worked off:
 //! less while its backlog is longer than the aim, and more while it is shorter. The shares are max-min fair by bytes, so a source
-//! that writes little is left alone. So is one that only meets the overload further downstream.
+//! that writes little is left alone. So is one that only meets the overload further downstream. A copy that has caught up throttles
+//! nothing: what it has lately worked off then says how much was written, and not how much it could do.
 //!
 //! None of this is stored. Each replica of the cut log works it out from the reports, and the leader's word goes to the sources' servers.
 
@@ -13,7 +14,11 @@ use std::{
 };
 
 use cutwater_log_client::CutVector;
-use cutwater_protocol::{Cut, log::Throttles, report::Report};
+use cutwater_protocol::{
+    Cut,
+    log::{TRANSACTION_BYTES, Throttles},
+    report::Report,
+};
 use cutwater_runtime::{Instant, NodeId};
 use cutwater_topology::{Catalog, NodeKind, Output, ProgramId, Publisher, SourceId};
 
@@ -26,7 +31,7 @@ const KEEPING_UP: Duration = Duration::from_millis(250);
 /// its own: on a machine that is short of CPU, each hop adds a little, and often waits for the one before.
 const PEAKS: u32 = 4;
 const LAG_LIMIT: Duration = Duration::from_secs(2);
-/// It stays so until it has kept up for this long, though its sources were allowed more and more.
+/// It stays so until it has kept up for this long. Meanwhile any lag throttles its sources again.
 const CALM: Duration = Duration::from_secs(4);
 /// Such lag is enough by itself for so long after one of its sources was throttled. The copy may have been silent meanwhile, or this
 /// replica of the cut log may have started since.
@@ -38,9 +43,7 @@ const HORIZON: Duration = Duration::from_secs(3);
 /// Rates are of at least this time, and of as much more as it took to work off a write.
 const WINDOW: Duration = Duration::from_secs(3);
 const MAX_SAMPLES: usize = 16;
-/// What a transaction weighs beyond its bytes.
-const TRANSACTION_BYTES: u64 = 64;
-/// No source waits longer than this for each transaction.
+/// No source waits longer than this for a transaction of its usual size.
 const LONGEST_INTERVAL: Duration = Duration::from_secs(60);
 
 /// How far a copy has come, in the positions of the cuts.
@@ -62,13 +65,15 @@ pub(super) struct Overloads {
     /// The sources that any view depends on, which are those of each shard.
     viewed: Vec<SourceId>,
     /// When each source was last throttled, if that was lately, and how.
-    throttled: BTreeMap<SourceId, (Instant, Duration)>,
+    throttled: BTreeMap<SourceId, (Instant, u64)>,
 }
 
 /// How the lag of a copy has developed since it last kept up.
 struct Backlog {
     /// Never empty.
     samples: VecDeque<Sample>,
+    /// Those of its sources' transactions, as of the last sample. Later ones are of writes that no sample has.
+    sizes: BTreeMap<SourceId, u64>,
     /// The last cut that it was seen to come to, and when.
     advanced: (Cut, Instant),
     /// When it last did not keep up.
@@ -97,7 +102,7 @@ impl Overloads {
     /// These are in force, on the word of whichever replica leads.
     pub(super) fn on_throttles(&mut self, now: Instant, throttles: &Throttles) {
         self.throttled.retain(|_, (at, _)| now - *at < RELAPSE);
-        self.throttled.extend(throttles.iter().map(|(&source, &interval)| (source, (now, interval))));
+        self.throttled.extend(throttles.iter().map(|(&source, &rate)| (source, (now, rate))));
     }
 
     /// Takes a report from a node that lags by so much. `standing` is asked for only if that matters.
@@ -122,6 +127,7 @@ impl Overloads {
         backlog.is_waiting = report.waiting_for.is_some();
         let was_throttled = |source| self.throttled.get(source).is_some_and(|&(at, _)| now - at < RELAPSE);
         backlog.is_overloaded |= lag >= LAG_LIMIT && !backlog.is_waiting && sources.iter().any(was_throttled);
+        backlog.sizes = sources.iter().filter_map(|&source| Some((source, *self.sizes.get(&source)?))).collect();
         backlog.extend(progress.cut, Sample { at: now, lag, standing }, sources);
         self.backlogs.insert(node, backlog);
     }
@@ -144,9 +150,9 @@ impl Overloads {
                 let sources = self.sources(catalog, node);
                 // A copy that has just taken over may be long at one cut.
                 let as_before = || sources.iter().filter_map(|&it| Some((it, self.throttled.get(&it)?.1))).collect();
-                for (source, interval) in backlog.shares(sources, &self.sizes).unwrap_or_else(as_before) {
-                    let longest = throttles.entry(source).or_default();
-                    *longest = interval.max(*longest);
+                for (source, rate) in backlog.shares(sources).unwrap_or_else(as_before) {
+                    let least = throttles.entry(source).or_insert(rate);
+                    *least = rate.min(*least);
                 }
             }
         }
@@ -164,8 +170,8 @@ impl Overloads {
 
 impl Backlog {
     fn new(now: Instant) -> Self {
-        let (samples, peak, is_own, is_waiting, is_overloaded) = Default::default();
-        Backlog { samples, advanced: (Cut(0), now), behind: now, peak, is_own, is_waiting, is_overloaded }
+        let (samples, sizes, peak, is_own, is_waiting, is_overloaded) = Default::default();
+        Backlog { samples, sizes, advanced: (Cut(0), now), behind: now, peak, is_own, is_waiting, is_overloaded }
     }
 
     fn last(&self) -> &Sample {
@@ -196,12 +202,12 @@ impl Backlog {
     }
 
     fn holds_back(&self, now: Instant) -> bool {
-        self.is_overloaded && (now - self.advanced.1 < FRESH || !self.is_waiting)
+        self.is_overloaded && self.last().lag > KEEPING_UP && (now - self.advanced.1 < FRESH || !self.is_waiting)
     }
 
-    /// The sources that come near their shares, each with the time between two of its transactions. `None` if it has yet to work any off.
-    fn shares(&self, sources: &[SourceId], sizes: &BTreeMap<SourceId, u64>) -> Option<Vec<(SourceId, Duration)>> {
-        let size = |source| (TRANSACTION_BYTES + sizes.get(&source).unwrap_or(&0)) as f64;
+    /// The sources that come near their shares, each with the bytes that it may write in a second. `None` if it has yet to work any off.
+    fn shares(&self, sources: &[SourceId]) -> Option<Vec<(SourceId, u64)>> {
+        let size = |source| (TRANSACTION_BYTES + self.sizes.get(&source).unwrap_or(&0)) as f64;
         let bytes = |source, from: &CutVector, to: &CutVector| {
             to.position(source).0.saturating_sub(from.position(source).0) as f64 * size(source)
         };
@@ -218,9 +224,9 @@ impl Backlog {
         let mut demands = Vec::from_iter(sources.iter().map(|&it| (it, demand(it))).filter(|&(_, rate)| rate > 0.0));
         demands.sort_by(|one, other| one.1.total_cmp(&other.1));
         let (share, greatest) = (fair_share(allowed, &demands), demands.last().map_or(0.0, |&(_, rate)| rate));
-        let interval = |source| Duration::from_secs_f64((size(source) / share).min(LONGEST_INTERVAL.as_secs_f64()));
+        let rate = |source| share.max(size(source) / LONGEST_INTERVAL.as_secs_f64()).ceil() as u64;
         let near = demands.into_iter().filter(|&(_, rate)| 2.0 * rate >= share.min(greatest));
-        Some(near.map(|(source, _)| (source, interval(source))).collect())
+        Some(near.map(|(source, _)| (source, rate(source))).collect())
     }
 }
 

@@ -65,7 +65,8 @@ impl Model {
         let second = |second| {
             let throttles = self.throttles();
             self.overloads.on_throttles(self.now(), &throttles);
-            let allowed = |source| throttles.get(&source).map_or(u64::MAX, |it| SECOND.div_duration_f64(*it) as u64);
+            let weight = |source| TRANSACTION_BYTES + self.overloads.sizes.get(&source).unwrap_or(&0);
+            let allowed = |source| throttles.get(&source).map_or(u64::MAX, |rate| rate / weight(source));
             let taken = SOURCES.map(|source| offered[source.0].min(allowed(source)));
             self.write(taken);
             let cut = self.cuts.partition_point(|[a, b, _]| a + b <= done + capacity(second)) - 1;
@@ -107,10 +108,25 @@ fn the_throttle_ends_soon_after_the_overload() {
 }
 
 #[test]
+fn small_writes_after_a_bulk_load_are_not_held_to_its_few_transactions() {
+    let mut model = Model::new();
+    model.overloads.sizes.insert(SOURCES[0], 1 << 20);
+    model.run([30, 0, 0], |_| 10, 10);
+    let during = model.throttles();
+    assert!(during[&SOURCES[0]] > 1 << 20, "{during:?}");
+
+    model.overloads.sizes.insert(SOURCES[0], 100);
+    assert_eq!(model.throttles(), during);
+    model.write([0; 3]);
+    [P, Q].into_iter().for_each(|program| _ = model.report((program, 0), model.cuts.len() - 1, Some(Publisher::Cuts)));
+    assert!(model.throttles().is_empty());
+}
+
+#[test]
 fn a_throttle_goes_on_with_a_leader_that_has_not_seen_the_lag_grow() {
     let mut model = Model::new();
     (0..30).for_each(|_| model.write([100; 3]));
-    model.overloads.on_throttles(model.now(), &Throttles::from([(SOURCES[0], SECOND)]));
+    model.overloads.on_throttles(model.now(), &Throttles::from([(SOURCES[0], TRANSACTION_BYTES)]));
     for second in 1..3 {
         model.write([10; 3]);
         model.report((P, 0), 20 * second, None);

@@ -31,7 +31,7 @@ mod stops;
 mod throttle;
 mod turns;
 
-use std::{io, time::Duration};
+use std::io;
 
 pub(crate) use boundaries::CutBoundaries;
 pub(crate) use comparison::Claim;
@@ -365,9 +365,9 @@ impl Replica {
         self.requests.check_follows(io, latest);
     }
 
-    /// Leaves so long between its transactions from now on, if it leads.
-    pub(crate) fn throttle(&mut self, now: Instant, interval: Option<Duration>) {
-        self.requests.throttle.set(now, interval);
+    /// Takes only so many bytes a second from now on, if it leads.
+    pub(crate) fn throttle(&mut self, now: Instant, rate: Option<u64>) {
+        self.requests.throttle.set(now, rate);
     }
 
     /// Proposes the requests that are ready.

@@ -131,7 +131,7 @@ impl Requests {
 
     /// When a write of so many transactions and bytes may be proposed, unless it is to be refused.
     pub(super) fn schedule(&mut self, now: Instant, transactions: usize, bytes: usize) -> Option<Instant> {
-        let at = self.throttle.schedule(now, transactions)?;
+        let at = self.throttle.schedule(now, transactions, bytes)?;
         let kept = SIZES_AVERAGED.saturating_sub(transactions as u64) * u64::from(self.transaction_bytes > 0);
         self.transaction_bytes = (kept * self.transaction_bytes + bytes as u64) / (kept + transactions as u64).max(1);
         Some(at)

@@ -12,8 +12,11 @@ use crate::{
     report::{Failure, HostStatus, Report},
 };
 
-/// The sources that feed an overloaded program or shard, each with the time that is to lie between two of its transactions.
-pub type Throttles = BTreeMap<SourceId, Duration>;
+/// The sources that feed an overloaded program or shard, each with the bytes that it may write in a second.
+pub type Throttles = BTreeMap<SourceId, u64>;
+
+/// What a transaction counts for against a throttle, beyond its bytes.
+pub const TRANSACTION_BYTES: u64 = 64;
 
 /// The cluster, as the leader of the cut log sees it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
