@@ -225,7 +225,10 @@ impl RunNode {
                 Box::new(QueryEvaluator::new(&mut process, catalog, me)?.fetching_from_a_twin(&mut process))
             }
             NodeKind::Examiner => Box::new(Examiner::new(&mut process, catalog, me)),
-            NodeKind::Relay { .. } => Box::new(Relay::new(&catalog, me)),
+            NodeKind::Relay { .. } => {
+                process.pin_among(programs_beside(layout, me));
+                Box::new(Relay::new(&catalog, me))
+            }
             NodeKind::Gateway => {
                 let flags = &settings.gateway;
                 let options = Options {
@@ -278,7 +281,8 @@ fn programs_beside(layout: &Layout, me: NodeId) -> SmallProcesses {
     let me = layout.node(me);
     let programs =
         layout.iter().filter(|(_, node)| node.host == me.host && matches!(node.kind, NodeKind::Program { .. }));
-    SmallProcesses { count: programs.count(), is_standby: me.kind.is_standby() }
+    let is_relay = matches!(me.kind, NodeKind::Relay { .. });
+    SmallProcesses { count: programs.count(), is_standby: me.kind.is_standby(), is_relay }
 }
 
 /// How much a program may hold if its process is not to be ended for `ulimit -d` or `-v`. A table that doubles has its old

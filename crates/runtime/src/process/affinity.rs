@@ -29,6 +29,8 @@ pub struct SmallProcesses {
     pub count: usize,
     /// Whether this one is a standby. Those work in batches, which must not get in the others' way.
     pub is_standby: bool,
+    /// Whether it is a relay. That wakes the others, which is cheapest from their cores, and many wait for each of its turns.
+    pub is_relay: bool,
 }
 
 /// The affinity of the thread that made it.
@@ -39,11 +41,11 @@ pub(super) struct Affinity {
 }
 
 impl Affinity {
-    /// `None` unless the host is large and crowded enough for pinning to pay. On any crowded one, the thread ceases to preempt others.
+    /// `None` unless the host is large and crowded enough for pinning to pay. On any crowded one, a program ceases to preempt others.
     pub(super) fn new(processes: SmallProcesses) -> Option<Affinity> {
         let all = sched_getaffinity(None).ok()?;
         let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core)));
-        if processes.crowd(cores.len()) {
+        if processes.crowd(cores.len()) && !processes.is_relay {
             // Or each process would be preempted by the first reader that it wakes, with the others still to be told.
             scheduler::set_self_policy(scheduler::Policy::Batch, 0).ok()?;
         }
@@ -99,7 +101,7 @@ mod tests {
 
     #[test]
     fn only_a_large_and_crowded_host_pins_and_its_standbys_share_no_core_with_the_first_copies() {
-        let share = |count, is_standby, cores| SmallProcesses { count, is_standby }.share_of(cores);
+        let share = |count, is_standby, cores| SmallProcesses { count, is_standby, is_relay: false }.share_of(cores);
         assert_eq!([share(800, true, 32), share(800, false, 32)], [Some(16..20), Some(20..32)]);
         assert_eq!([share(800, false, 8), share(100, false, 32)], [None, None]);
     }
