@@ -54,7 +54,12 @@ def check_access(run, rng, host, victim):
 
     why(404)
     why(403, tenant=tenant)
-    why(403, program="closure", relation="path")
+    inside = {"program": "closure", "relation": "path"}
+    why(404, **inside)
+    rules = ".decl a(x: number, y: number) .output a a(1, 1)."
+    client.expect([200, 201], "PUT", "/v1/queries/own", rules, headers={"Content-Type": "text/plain"})
+    client.expect([403], "POST", "/v1/queries/own/why", json.dumps({"row": [1, 1], **inside}))
+    client.expect([204, 404], "DELETE", "/v1/queries/own")
     client.expect([403], "POST", "/v1/ask", json.dumps({"suppose": {"east": {}}}))
     client.expect([404], "GET", f"/v1/watch?queries={name}&after={cursor}", is_stream=True)
     client.hang_up()
