@@ -1,6 +1,6 @@
 //! Servers that move while their predecessors run on: the fence, rule by rule.
 
-use cutwater_log::{LogServer, reseal};
+use cutwater_log::{LogServer, Seal, reseal};
 use cutwater_protocol::Position;
 use cutwater_runtime::{
     Disk, NodeId,
@@ -134,6 +134,8 @@ fn a_newcomer_and_one_sealed_folder_refill_the_third_unless_the_newcomer_has_run
         cluster.tell_of_moves(cluster.client);
         if has_run {
             assert_waits(&mut cluster, &[lost, kept, newcomer], "fewer than two");
+            // The roll call would find it outdated even if it had sealed itself.
+            assert_eq!(reseal(cluster.world.disk(newcomer)).unwrap(), Some(Seal::Missing));
         } else {
             assert_eq!(cluster.write(SOURCE), Position(2));
             cluster.settle();
