@@ -66,6 +66,8 @@ pub(crate) struct History {
     /// How often the cluster has waited for its operator, and then gone on.
     pub(crate) waits: usize,
     pub(crate) recoveries: usize,
+    /// The most logs at a time whose last move had been given up. A later move leaves no sign of that in the catalog.
+    pub(crate) stayed_logs: u64,
     /// The most forks of tenants that the evaluators have told of at once. A restart forgets them.
     pub(crate) forks: usize,
     /// The most cuts that the relays have together reported to have answered for.

@@ -8,11 +8,12 @@ use cutwater_gateway::{Reply, Request};
 use cutwater_log::LogServer;
 use cutwater_protocol::catalog::CatalogChange;
 use cutwater_runtime::simulated::World;
-use cutwater_topology::{Catalog, Host, HostChange, Member, Node, NodeKind, Place, Placement, Publisher};
+use cutwater_topology::{Catalog, Host, HostChange, Member, Node, NodeKind, Placement, Publisher};
 use fastrand::Rng;
 
 use crate::{
     cluster::Cluster,
+    log_moves,
     random_network::RandomNetwork,
     scenario::{fail_on_timeout, random_duration},
     supervisors::replace_host,
@@ -201,7 +202,6 @@ pub(crate) fn counts(cluster: &Cluster) -> [(&'static str, u64); 8] {
     let moves = |is_counted: fn(&NodeKind) -> bool| {
         started.nodes.values().filter(|node| node.incarnation.0 > 0 && is_counted(&node.kind)).count() as u64
     };
-    let has_stayed = |it: &&Place| it.arrival.is_none_or(|arrival| arrival.generation < it.generation);
     [
         ("moves", moves(|_| true)),
         ("moves of log servers", moves(|kind| matches!(kind, NodeKind::Log { .. }))),
@@ -211,7 +211,7 @@ pub(crate) fn counts(cluster: &Cluster) -> [(&'static str, u64); 8] {
             "logs that have moved",
             cluster.catalog().logs.moved.values().filter(|it| it.arrival.is_some()).count() as u64,
         ),
-        ("logs that have stayed", cluster.catalog().logs.moved.values().filter(has_stayed).count() as u64),
+        ("logs that have stayed", log_moves::count_stays(cluster)),
         ("runs with other shards", cluster.catalog().layout.wanted_shards.is_some().into()),
         ("hosts lost", (cluster.hosts.len() - cluster.catalogs().len()) as u64),
     ]

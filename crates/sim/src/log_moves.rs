@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cutwater_topology::{HostChange, Publisher};
+use cutwater_topology::{HostChange, Place, Publisher};
 use fastrand::Rng;
 
 use crate::{
@@ -35,12 +35,22 @@ pub(crate) async fn scale(cluster: &Cluster, rng: &mut Rng) {
     record(cluster, rng, &HostChange::LogServers(3 * sets as u32)).await;
 }
 
+/// Notes the logs whose last move has been given up, and gives the most that it has seen in this run.
+pub(crate) fn count_stays(cluster: &Cluster) -> u64 {
+    let has_stayed = |it: &&Place| it.arrival.is_none_or(|arrival| arrival.generation < it.generation);
+    let stayed = cluster.catalog().logs.moved.values().filter(has_stayed).count() as u64;
+    let mut history = cluster.history();
+    history.stayed_logs = history.stayed_logs.max(stayed);
+    history.stayed_logs
+}
+
 /// Until the phase's end, strikes servers that a move concerns, soon after every other step of it.
 pub(crate) async fn cut_moves_short(nemesis: &Nemesis<'_>, mut rng: Rng) {
     let (cluster, mut concerned) = (nemesis.cluster, Vec::new());
     let mut seen = cluster.catalog().logs.changed_in;
     while cluster.now() < nemesis.end {
         cluster.sleep(POLL_INTERVAL).await;
+        count_stays(cluster);
         let catalog = cluster.catalog();
         if let Some((&source, to)) = catalog.logs.moving.as_ref().and_then(|it| it.to.first_key_value()) {
             concerned = [catalog.layout.copies(Publisher::Source(source)), to.to_vec()].concat();

@@ -140,6 +140,7 @@ pub(crate) fn run_and_check(cluster: &Cluster, mut rng: Rng, disturb: impl Async
         cluster.block_on(run_scenario(cluster, rng, disturb));
     }
 
+    let changes = cluster.spec.has_hosts.then(|| hosts::counts(cluster)).into_iter().flatten();
     let (history, world) = (cluster.history(), cluster.world());
     promises::check(cluster.retention, &history);
     let false_alarm =
@@ -148,7 +149,6 @@ pub(crate) fn run_and_check(cluster: &Cluster, mut rng: Rng, disturb: impl Async
     images::check(&world);
     let deaths = cluster.nodes().into_iter().map(|node| world.deaths(node)).sum();
     let counts = history.counts().chain([("seconds", world.now().as_secs()), ("restarts", deaths)]);
-    let changes = cluster.spec.has_hosts.then(|| hosts::counts(cluster)).into_iter().flatten();
     Summary { digest: world.digest(), counts: counts.chain(changes).chain(cluster.images.counts()).collect() }
 }
 
