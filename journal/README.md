@@ -289,6 +289,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Idle logs](idle-logs.md)
 - [Moving a log to other servers](moving-logs.md)
 - [The pace of a full machine](the-pace-of-a-full-machine.md)
+- [The tail of the reference: a shorter pace, and a throttle that outlasted its load](the-tail-of-the-reference.md)
 - [Storms on idle cores](storms-on-idle-cores.md)
 - [Should a tenant wait only for the producers that can have its rows?](tenants-and-producers.md)
 - [A starved standby held the floor](a-starved-standby.md)

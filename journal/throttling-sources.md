@@ -18,6 +18,7 @@ A program that lags only because its input does throttles nothing.
 **What failed.** The throttle lapsed at a lag of half a minute when the cut log's leader restarted, or when the best copy was stopped for a while: the new one
 had no peaks to count. Lag now suffices by itself for 15 s after a throttle, and the last rate is kept until a new one can be measured. A batch that began with
 a used `seq` passed as a retry; now its last one counts.
+A throttle also [outlasted a bulk load](the-tail-of-the-reference.md#the-stall-after-a-load), and held small writes to that load's few transactions.
 
 ## Figures
 
