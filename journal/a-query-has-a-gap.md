@@ -56,4 +56,19 @@ But coming back is a feature of its own, with verdicts, trials and their pacing,
 ## Checks
 
 `--verdicts` in the simulation has storms beyond the quota `rows` while evaluators restart, lose their disks and pause. It compares each event with a model, and all readings with each other.
-`--packed` has queries that overflow and now come back, with partial readers. What a query that never fits costs its neighbours was not measured.
+`--packed` has queries that overflow and now come back, with partial readers. Both planted bugs were seen to fail its first ten seeds.
+
+A tenant made about 16 writes a second, each followed by a read, for 30 s. It then registered an endless recursion under a quota of 2,000,000 rows, and went on for 120 s. This is one run, of a build without release settings, on a busy machine.
+
+| | median | p99 | longest | cores of the two evaluators |
+|---|---|---|---|---|
+| before | 10 ms | 26 ms | 30 ms | 0.013, 0.006 |
+| beside the failed query | 11 ms | 28 ms | 43 ms | 0.035, 0.063 |
+
+An independent test on real processes compared about 1,200 merged diffs with a model, and found all exact. It also found three bugs, which are fixed. [Bug 910](bugs/bug-910-a-fork-serves-cuts-that-a-verdict-voids.md) is open.
+
+| bug | how it showed | fix |
+|---|---|---|
+| 871 | A preview said that removing a view would break no query, though one in a gap named it. | Such a query is left out only of the diffs. |
+| 872 | `why` gave a `409` without `temporary`, and refused a cursor from before the gap. | It goes by the verdict at its cut. |
+| 873 | Two tenants with ten runaways each took both threads for trials, and a third's small query came back after 12 to 42 s in place of 2. | Short trials have threads of their own, and a tenant's long ones rest together. |

@@ -104,6 +104,7 @@ fn explain(failure: Failure, logs: &Replayer) -> anyhow::Error {
         Failure::UnknownQuery(name) => format!("there is no query `{name}`"),
         Failure::HasParameters(name) => format!("the query `{name}` has parameters, so it has no answer of its own"),
         Failure::QueryFailed(why)
+        | Failure::QueryDoesNotFit(why)
         | Failure::UnknownRelation(why)
         | Failure::BadRow(why)
         | Failure::UnknownRow(why)

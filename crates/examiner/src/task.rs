@@ -226,14 +226,16 @@ impl Cluster {
         !self.at.is_chosen || query.0 <= self.at.registry.0
     }
 
-    /// Whether a query has yet to fail at the cut.
+    /// Whether a query has yet to fail for good at the cut.
     pub fn is_live(&self, query: &log::Query) -> bool {
         let is_later = |(position, last)| self.at.is_chosen && self.at.registry < position && self.at.cut <= last;
-        let is_in_gap = match query.verdict {
-            Some((_, log::Verdict::Gap { first, .. })) => !self.at.is_chosen || first <= Some(self.at.cut),
-            _ => false,
-        };
-        !is_in_gap && (query.failure.is_none() || query.ended.is_some_and(is_later))
+        query.failure.is_none() || query.ended.is_some_and(is_later)
+    }
+
+    /// Why a query has no answer at the cut, if it is waiting there until it fits.
+    pub fn gap_of<'q>(&self, query: &'q log::Query) -> Option<&'q str> {
+        let Some((_, log::Verdict::Gap { first, reason })) = &query.verdict else { return None };
+        (!self.at.is_chosen || *first <= Some(self.at.cut)).then_some(reason)
     }
 
     /// The cut, with the positions of these sources.

@@ -143,6 +143,8 @@ pub enum Failure {
     UnknownQuery(String),
     /// The query has failed.
     QueryFailed(String),
+    /// The same, but it comes back once it fits.
+    QueryDoesNotFit(String),
     /// The query of this name has parameters.
     HasParameters(String),
     /// There is no such source, program or relation.

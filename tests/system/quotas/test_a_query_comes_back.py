@@ -5,7 +5,7 @@ import time
 import pytest
 from harness import Cluster, events, eventually
 from harness.command import start
-from harness.steps import apply, await_floor, ended, is_served, numbers, read
+from harness.steps import apply, await_floor, ended, is_served, numbers, preview, read
 
 NETWORK = 'sources.s.schema = "s.dl"\nviews.e = { from = "s.e", public = true }\nquotas.t.rows = %d\n'
 FILES = {"network.toml": NETWORK % 100, "s.dl": ".decl e(x: number)"}
@@ -86,6 +86,19 @@ def test_a_subscription_waits_and_goes_on_once_the_quota_is_raised():
         apply(cluster, {"network.toml": NETWORK % 1000})
         diff = next(live)
         assert diff["merged"] and changes(diff) == {"insert": STORM, "delete": [[0]]}
+
+
+@pytest.mark.bug(871, 872)
+def test_a_preview_and_why_know_that_a_failed_query_may_come_back():
+    with Cluster(FILES) as cluster:
+        begin(cluster)
+        cursor = next(stream(cluster, "/v1/watch?queries=q"))["id"]
+        assert ended(cluster, cluster.write("s", insert={"e": STORM}), QUERIES) == ["q"]
+        status, problem = cluster.call("tenant:t", "POST", "/v1/queries/q/why", {"row": [1]})
+        assert (status, problem["code"], problem["temporary"]) == (409, "query_failed", True)
+        cluster.ok("tenant:t", "POST", "/v1/queries/q/why", {"row": [1], "cursor": cursor})
+        report = preview(cluster, {"network.toml": FILES["network.toml"].replace("views.e", "views.other")})
+        assert sorted(it["query"] for it in report["broken"]) == ["calm", "q"]
 
 
 def test_the_command_watch_waits_and_goes_on():

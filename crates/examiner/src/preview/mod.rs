@@ -55,13 +55,15 @@ pub(crate) async fn preview(
     preview.dropped_facts = dropped.into_iter().map(|(relation, rows)| DroppedFacts { relation, rows }).collect();
 
     let mut kept = Vec::new();
-    for query in live_queries(cluster, None).await {
+    for query in unbroken_queries(cluster, None).await {
         match cluster.network.view_lost_in(&next, &query.text, query.tenant == Shard::OPERATOR) {
             Some(_) if query.is_deleted => {}
             Some(view) => preview.broken.push(broken(&query, view_is_gone(&cluster.network, &next, view))),
             None => kept.push(query),
         }
     }
+    // One that waits until it fits can be broken, but has no diff.
+    kept.retain(|query| cluster.gap_of(&query.known).is_none());
     // A program may turn out to fail at the cut, or before its gap, only while its rows are waited for.
     let mut failed = Failed::fetch(cluster).await;
     let Preview { queries, broken, undecided, .. } = loop {
@@ -127,8 +129,15 @@ async fn compare(
     Ok(findings.into_preview())
 }
 
-/// Those of one tenant or of all that the cut includes, by tenant. Deleted ones are among them for as long as they count against the quotas.
+/// Those of the [unbroken](unbroken_queries) that are evaluated at the cut.
 async fn live_queries(cluster: &Cluster, tenant: Option<&str>) -> Vec<RegisteredQuery> {
+    let mut queries = unbroken_queries(cluster, tenant).await;
+    queries.retain(|query| cluster.gap_of(&query.known).is_none());
+    queries
+}
+
+/// Those of one tenant or of all that the cut includes, by tenant. Deleted ones are among them for as long as they count against the quotas.
+async fn unbroken_queries(cluster: &Cluster, tenant: Option<&str>) -> Vec<RegisteredQuery> {
     let is_wanted = |owner: &str| tenant.is_none_or(|tenant| tenant == owner);
     let (mut all, mut from) = (Vec::new(), Some((tenant.unwrap_or_default().to_owned(), String::new())));
     while let Some(first) = from {

@@ -268,7 +268,9 @@ impl<'a> TenantPreview<'a> {
             };
             let deleted = deleted_queries(self.cluster, Some(self.name)).await;
             let known = found.iter().flatten().chain(deleted.values().map(|query| &query.known));
-            let live = BTreeSet::from_iter(known.filter(|it| self.cluster.is_live(it)).map(|it| it.id));
+            let live = BTreeSet::from_iter(
+                known.filter(|it| self.cluster.is_live(it) && self.cluster.gap_of(it).is_none()).map(|it| it.id),
+            );
             self.queries.extract_if(.., |id, _| !live.contains(id)).for_each(|(id, _)| tenant.remove(id));
         }
     }

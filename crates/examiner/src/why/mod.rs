@@ -117,8 +117,10 @@ async fn query_text(cluster: &Cluster, tenant: &str, name: &str) -> Result<Strin
     };
     let found = queries.into_iter().find(|query| query.tenant == tenant && query.name == name);
     let query = found.ok_or_else(|| Failure::UnknownQuery(name.to_owned()))?;
-    match query.known.present_failure() {
-        Some(reason) => Err(Failure::QueryFailed(format!("the query `{name}` has failed: {reason}"))),
+    let describe = |reason| format!("the query `{name}` has failed: {reason}");
+    match query.known.failure.as_deref() {
+        Some(reason) => Err(Failure::QueryFailed(describe(reason))),
+        None if let Some(reason) = cluster.gap_of(&query.known) => Err(Failure::QueryDoesNotFit(describe(reason))),
         None if query.known.has_parameters => Err(Failure::HasParameters(name.to_owned())),
         None if !cluster.includes(query.known.id) => Err(Failure::Gone),
         None => Ok(query.text),

@@ -340,6 +340,7 @@ fn refusal(failure: Failure, has_cursor: bool) -> Refusal {
     match failure {
         Failure::UnknownQuery(name) => unknown_query(&name),
         Failure::QueryFailed(detail) => Refusal::new(ErrorCode::QueryFailed, detail),
+        Failure::QueryDoesNotFit(detail) => Refusal { temporary: true, ..Refusal::new(ErrorCode::QueryFailed, detail) },
         Failure::HasParameters(name) => calls::has_parameters(&name),
         Failure::UnknownRelation(detail) => Refusal::new(ErrorCode::UnknownRelation, detail),
         Failure::BadRow(detail) => Refusal::new(ErrorCode::BadRow, detail),

@@ -106,8 +106,8 @@ pub(crate) struct Tenant {
     has_read_pages: bool,
     pub(crate) suspensions: Suspensions,
     pub(crate) verdicts: Verdicts,
-    /// If some queries are to have a trial, those, each with its quotas of work.
-    pub(crate) to_try: Option<Vec<(QueryId, u64)>>,
+    /// If some queries are to have a trial, those, each with its quotas of work, and the most work that any may do.
+    pub(crate) to_try: Option<(Vec<(QueryId, u64)>, u64)>,
     pub(crate) pins: Pins,
     /// What its quota of history is to take once some pins are archived.
     trim: Option<Box<Trim>>,

@@ -62,8 +62,13 @@ impl Tenant {
         })
     }
 
-    /// Has a task prepare the trial of some queries, each with so many quotas of work.
-    pub(super) fn plan_trial(&self, wanted: Vec<(QueryId, u64)>, backlog: &Backlog, input: &mut TaskInput) -> Trial {
+    /// Has a task prepare the trial of some queries, each with so many quotas of work, up to a limit.
+    pub(super) fn plan_trial(
+        &self,
+        (wanted, most_work): (Vec<(QueryId, u64)>, u64),
+        backlog: &Backlog,
+        input: &mut TaskInput,
+    ) -> Trial {
         let views = self.views_of(&Vec::from_iter(wanted.iter().map(|&(id, _)| id)));
         let mut rows = self.usage.view_rows;
         for (&view, public) in backlog.public_views.iter().filter(|(view, _)| views.contains(view)) {
@@ -71,7 +76,7 @@ impl Tenant {
             input.public_views.push((view, public.rows.clone()));
             input.replays.push(backlog.replay(view, self.cut, self.cut));
         }
-        let most = self.quotas.work.saturating_mul(MAX_QUOTAS).max(Budget::default().work);
+        let most = self.quotas.work.saturating_mul(MAX_QUOTAS).max(Budget::default().work).min(most_work);
         let cuts = (2 * rows).max(MAX_QUOTAS);
         let work = |quotas: u64| self.quotas.work.saturating_mul(quotas.min(cuts)).min(most);
         let queries = wanted.into_iter().filter_map(|(id, it)| Some((id, self.live(id)?.text.clone()?, work(it))));
