@@ -12,7 +12,7 @@ The README and the tutorial were played by `tests/test_documents.py`. The runboo
 **What it found.**
 
 - The example `scale --log-servers 12` is refused for the rehearsal's network, which can use 9, and the page named no such limit. The example is now 9.
-- While all log servers were below their watermark and every write got `503`, `status` showed all nodes healthy and no reason. The write's own error names the cause.
-- A host with another secret logged that 868 times in six seconds.
+- While all log servers were below their watermark and every write got `503`, `status` showed all nodes healthy and no reason. That was [bug 851](bugs/bug-851-status-hid-a-full-disk.md).
+- A host with another secret logged that 868 times in six seconds. Now each node warns of a peer once a minute.
 
 **Not followed:** lost writes that a host knows of, late diffs, a program that fails for all tenants, a floor that does not rise, and images. Each needs a load or a history that the rehearsal lacks. The pipe was through `gzip`, and not `age`.

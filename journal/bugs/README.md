@@ -494,6 +494,7 @@ Each entry says how the bug showed, who found it, what caused it, how it was fix
 - [Bug 761: a preview missed a young query while the floor passed a gap](bug-761-a-preview-while-the-floor-passed.md)
 - [Bug 770: a query that was out of its subscription left no gap](bug-770-a-query-out-of-its-subscription.md)
 - [Bug 850: `status` passed though a source had no quorum](bug-850-status-passed-without-a-sources-quorum.md)
+- [Bug 851: `status` hid a full disk](bug-851-status-hid-a-full-disk.md)
 - [Bug 860: one row decided whether a large step was quadratic](bug-860-a-tie-of-late-tables.md)
 - [Bug 900: a corrupt count outlasted restarts](../audits.md)
 - [Bug 940: the console called a held cluster healthy](bug-940-the-console-called-a-held-cluster-healthy.md)

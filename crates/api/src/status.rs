@@ -248,6 +248,9 @@ pub struct Node {
     /// The log servers with the same logs that are in its zone, though the hosts are in three zones. If none is, this is left out.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub shares_zone_with: Vec<String>,
+    /// Whether it is a log server whose disk is below the low watermark, so that its logs refuse writes. If not, this is left out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub disk_is_full: bool,
 }
 
 /// Why a version of a program is not in force.

@@ -4,7 +4,7 @@
 //! number and in time, and each connection gets a bounded share of a turn, so no input on the port stalls the node.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     io::ErrorKind,
     os::fd::AsRawFd,
@@ -29,6 +29,8 @@ const MAX_UNAUTHENTICATED: usize = 4096;
 /// Nor may they have more than one in so many of the files that the process may open.
 const UNAUTHENTICATED_FILES_DIVISOR: usize = 4;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
+/// A peer that is refused is dialed many times a second, and warned of this often.
+const REFUSAL_WARNING_INTERVAL: Duration = Duration::from_mins(1);
 const READ_BYTES: usize = 64 << 10;
 /// A turn that moves this much is worth its wake-up.
 const BULK_BYTES: usize = 128 << 10;
@@ -47,8 +49,8 @@ pub(super) struct Links {
     readiness: Events,
     pub(super) addresses: AddressBook,
     credentials: Credentials,
-    /// The peers that it has warned of, for their version.
-    refused: BTreeSet<NodeId>,
+    /// When it last warned of each peer that a handshake has refused.
+    refused: BTreeMap<NodeId, Instant>,
     pub(super) catalog_check: Option<CatalogCheck>,
     /// The digest of the registry's catalog, at one of its replicas.
     pub(super) vouched: Option<u64>,
@@ -92,7 +94,7 @@ impl Links {
             poll,
             readiness: Events::with_capacity(EVENTS_PER_TURN),
             credentials: Credentials::new(config.me, *incarnation, &config.secrets, config.fingerprint, dialect),
-            refused: BTreeSet::new(),
+            refused: BTreeMap::new(),
             catalog_check: None,
             vouched: None,
             dialer: Dialer::new(host, local),
@@ -376,14 +378,20 @@ impl Links {
         let Some(link) = self.connections.remove(&serial).and_then(|connection| connection.link) else { return };
         let Address { host, port, .. } = self.addresses.get(link.peer).cloned().unwrap_or_default();
         match error.kind() {
-            ErrorKind::PermissionDenied => {
+            ErrorKind::PermissionDenied if self.takes_warning(link.peer) => {
                 tracing::warn!(host, port, "a peer has another secret, version, network or placement")
             }
-            ErrorKind::Unsupported if self.refused.insert(link.peer) => tracing::warn!(host, port, "{error}"),
+            ErrorKind::Unsupported if self.takes_warning(link.peer) => tracing::warn!(host, port, "{error}"),
             ErrorKind::InvalidData => tracing::warn!(host, port, %error, "a link is closed for what came on it"),
             _ => tracing::debug!(host, port, %error, "a link closed"),
         }
         self.events.push_back((link, Event::Closed));
+    }
+
+    /// Whether a peer's refusal is news, which it then no longer is.
+    fn takes_warning(&mut self, peer: NodeId) -> bool {
+        self.refused.retain(|_, warned| warned.elapsed() < REFUSAL_WARNING_INTERVAL);
+        !self.refused.contains_key(&peer) && self.refused.insert(peer, Instant::now()).is_none()
     }
 
     fn serial(&mut self) -> u64 {

@@ -165,6 +165,15 @@ fn of_hosts(status: &Status, found: &mut Vec<ClusterProblem>) {
 }
 
 fn of_nodes(Status { nodes, floor_held_back_by, .. }: &Status, found: &mut Vec<ClusterProblem>) {
+    let full =
+        Vec::from_iter(nodes.iter().filter(|node| node.disk_is_full).map(|it| format!("{} on {}", it.name, it.host)));
+    if !full.is_empty() {
+        let text = format!(
+            "writes are refused for want of disk at {}. See \"When a disk is full\" in docs/operations.md",
+            some_of(&full)
+        );
+        found.push(problem(Severity::Error, text));
+    }
     found.extend(nodes.iter().filter_map(|node| Some(problem(Severity::Warning, node.why.clone()?))));
     let in_force = nodes.iter().filter(|node| node.version.is_none());
     let unwell = Vec::from_iter(in_force.filter(|node| !matches!(node.health, Health::Healthy | Health::Waiting)));

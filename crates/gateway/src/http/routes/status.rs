@@ -304,6 +304,10 @@ fn describe_node(
         waiting_for: awaited.and_then(|publisher| Some(name_of(catalog, publisher)?.into())),
         why: None,
         shares_zone_with: Vec::new(),
+        disk_is_full: reported
+            .filter(|_| health != Health::Silent)
+            .and_then(|reported| reported.report.log)
+            .is_some_and(|log| log.available_bytes < catalog.network().limits.log_low_watermark),
         version: match node.kind {
             NodeKind::Program { program, .. } if catalog.span(program).is_staged => Some(Version::Staged),
             NodeKind::Program { program, .. } if !catalog.network().programs.contains_key(&program) => {
