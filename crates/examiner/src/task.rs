@@ -37,6 +37,8 @@ use crate::{
 pub(crate) enum Need {
     /// These rows, at its cut, unless they take more than so many bytes.
     Rows(Vec<(Publisher, Selection)>, u64),
+    /// The same for many programs at once, which their publishers serve in short turns.
+    ManyRows(Vec<(Publisher, Selection)>, u64),
     /// These rows at some cut, once their programs have finished that or failed.
     RowsAt(Vec<(Publisher, Selection)>, Cut),
     /// The changes of these rows within the retention and up to its cut, or the latest of those that fit in so many bytes.
@@ -145,6 +147,15 @@ impl Cluster {
         bytes: u64,
     ) -> Option<BTreeMap<Wanted<'t>, Changes>> {
         self.fetch(wanted, self.at.cut, |selections| Need::Rows(selections, bytes)).await.ok()
+    }
+
+    /// The same for the inputs of many programs.
+    pub async fn load_together<'t>(
+        &self,
+        wanted: Vec<Wanted<'t>>,
+        bytes: u64,
+    ) -> Option<BTreeMap<Wanted<'t>, Changes>> {
+        self.fetch(wanted, self.at.cut, |selections| Need::ManyRows(selections, bytes)).await.ok()
     }
 
     /// The rows of each at any cut, or why there are none. It waits for a program that is on its way to failing.

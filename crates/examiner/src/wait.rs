@@ -80,6 +80,7 @@ impl Wait {
         at: &ExaminedCut,
         need: Need,
     ) -> Wait {
+        let is_of_many = matches!(need, Need::ManyRows(..) | Need::History(..));
         let rows = |wanted, cut, may_lack, max_bytes, history: Option<History>| {
             let mut inputs = Input::gather(&catalog.layout, me, wanted);
             // An examiner has no use for batches: it wants one cut, and soon.
@@ -91,12 +92,14 @@ impl Wait {
                 None => Inlet::resuming(inputs, Some((at.epoch, cut))),
                 Some(_) => Inlet::new(inputs).summed(),
             };
-            let inlet = Box::new(inlet.scoped(&scopes));
+            let inlet = Box::new(if is_of_many { inlet.in_short_turns() } else { inlet }.scoped(&scopes));
             let deadline = io.now() + if may_lack { FAILURE_TIMEOUT } else { LOAD_TIMEOUT };
             Wait::Rows { inlet, shards, cut, may_lack, max_bytes, deadline, stopped: None, history }
         };
         match need {
-            Need::Rows(wanted, max_bytes) => rows(wanted, at.cut, false, max_bytes, None),
+            Need::Rows(wanted, max_bytes) | Need::ManyRows(wanted, max_bytes) => {
+                rows(wanted, at.cut, false, max_bytes, None)
+            }
             Need::History(wanted, max_bytes) => rows(wanted, at.cut, false, max_bytes, Some(History::default())),
             Need::RowsAt(wanted, cut) => rows(wanted, cut, true, u64::MAX, None),
             Need::Replies(requests) => {

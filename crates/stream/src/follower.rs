@@ -113,6 +113,7 @@ pub(crate) struct Follower {
     is_of_standby: bool,
     read_since: Option<Instant>,
     standby: bool,
+    pub(crate) in_short_turns: bool,
     /// The gaps among the cuts that have come.
     pub(crate) gaps: StreamGaps,
     /// What one tenant's gap among those means for the reader.
@@ -216,6 +217,7 @@ impl Follower {
             is_of_standby: input.standby,
             read_since: None,
             standby: input.standby,
+            in_short_turns: false,
             gaps: StreamGaps::default(),
             scope: GapScope::All,
             recent: None,
@@ -531,7 +533,11 @@ impl Follower {
         let selections = self.selections.clone();
         let after = self.rewind(frontier);
         let (publisher, is_standby, marks, wanted) = (self.publisher, self.standby, self.marks_at(after), self.wanted);
-        io.send(link, &Request::Subscribe { publisher, selections, after, wanted, marks, in_batches, is_standby });
+        let in_short_turns = self.in_short_turns;
+        io.send(
+            link,
+            &Request::Subscribe { publisher, selections, after, wanted, marks, in_batches, is_standby, in_short_turns },
+        );
         self.subscribed = true;
         (self.is_late, self.late_rounds) = (false, 0);
         self.used_credit = 0;

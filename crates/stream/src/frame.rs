@@ -42,6 +42,8 @@ pub(crate) enum Request {
         marks: Marks,
         in_batches: bool,
         is_standby: bool,
+        #[serde(default)]
+        in_short_turns: bool,
     },
     /// Send this many bytes more.
     Credit(usize),

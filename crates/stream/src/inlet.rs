@@ -190,6 +190,12 @@ impl Inlet {
         self
     }
 
+    /// The same inlet, for a reader that loads many streams of one node at once, and must not delay its other work.
+    pub fn in_short_turns(mut self) -> Self {
+        self.followers.iter_mut().for_each(|follower| follower.in_short_turns = true);
+        self
+    }
+
     /// The same inlet, for a reader that adds up all rows: its snapshot may have deletes that cancel inserts.
     pub fn summed(mut self) -> Self {
         self.multiplexer.is_summed = true;

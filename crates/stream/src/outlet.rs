@@ -28,6 +28,8 @@ use crate::{
 
 /// How many blocks one reader is served before the node attends to anything else.
 const BLOCKS_PER_TURN: usize = 16;
+/// The same while it loads, if it has asked for short turns.
+const BLOCKS_PER_SHORT_TURN: usize = 1;
 /// And about how much all the readers that are behind are served together.
 const CATCH_UP_BYTES: isize = cutwater_runtime::mib(16) as isize;
 /// A log server has hundreds of readers that take batches. Once a poll has sent so many, the other streams' wait for the next.
@@ -101,6 +103,7 @@ struct Reader {
     lineage: Option<Lineage>,
     in_batches: bool,
     is_standby: bool,
+    in_short_turns: bool,
     /// Whether its last turn took it to the end of the stream.
     caught_up: bool,
     /// Whether it began with a snapshot, and has never caught up.
@@ -214,7 +217,16 @@ impl Outlet {
             return Ok(());
         };
         match decode(&message)? {
-            Request::Subscribe { publisher, selections, after, wanted, marks, in_batches, is_standby } => {
+            Request::Subscribe {
+                publisher,
+                selections,
+                after,
+                wanted,
+                marks,
+                in_batches,
+                is_standby,
+                in_short_turns,
+            } => {
                 // The reader may have heard of a new source before this node has.
                 let Some(offer) = self.offers.get_mut(&publisher).filter(|offer| !offer.is_withheld) else {
                     io.close(link);
@@ -230,6 +242,7 @@ impl Outlet {
                     lineage: None,
                     in_batches,
                     is_standby,
+                    in_short_turns,
                     caught_up: false,
                     is_loading: after.is_none(),
                     next: Next::Undecided,
@@ -447,7 +460,7 @@ impl Reader {
         if self.frontier.is_some() || self.lineage.is_some() {
             self.send_lineage(io, link, content);
         }
-        for _ in 0..BLOCKS_PER_TURN {
+        for _ in 0..if self.in_short_turns && self.is_loading { BLOCKS_PER_SHORT_TURN } else { BLOCKS_PER_TURN } {
             if self.credit <= 0 {
                 return Ok(false);
             }
@@ -607,6 +620,7 @@ mod tests {
                 marks: Marks::default(),
                 in_batches: false,
                 is_standby: false,
+                in_short_turns: false,
             };
             for _ in 0..READERS {
                 let link = io.connect(reader, Service::Stream);

@@ -68,7 +68,7 @@ pub fn examine(catalog: Arc<Catalog>, examination: Examination, logs: &dyn Logs)
             }
         };
         supply = Some(match need {
-            Need::Rows(wanted, _) | Need::RowsAt(wanted, _) => {
+            Need::Rows(wanted, _) | Need::ManyRows(wanted, _) | Need::RowsAt(wanted, _) => {
                 Supply::Rows(wanted.iter().flat_map(|(publisher, it)| select(&relations, *publisher, it)).collect())
             }
             // Only the rows at the cut are at hand.

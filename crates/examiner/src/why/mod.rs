@@ -190,7 +190,7 @@ impl Explainer<'_> {
         }
         let (wanted, bytes) =
             (Vec::from_iter(slices.iter().flat_map(Slice::wanted)), BYTES_TOGETHER.min(self.memory / SHARE_TOGETHER));
-        let together = if slices.len() > 1 { self.cluster.load_within(wanted, bytes).await } else { None };
+        let together = if slices.len() > 1 { self.cluster.load_together(wanted, bytes).await } else { None };
         for ((place, scope), slice) in scopes.iter().zip(slices) {
             let evaluated = match &together {
                 Some(loaded) => slice.evaluate(self.cluster, loaded.clone())?,

@@ -47,7 +47,8 @@ impl Checker<'_> {
             StepKind::Rule { premises, file, line, text, subsumed } => {
                 *file == node.program.as_ref().map(|program| format!("{program}.dl"))
                     && has_row() != *subsumed
-                    && (self.is_of_absence() && !node.circular.is_empty() || self.is_instance(node, *line, text, premises))
+                    && (self.is_of_absence() && !node.circular.is_empty()
+                        || self.is_instance(node, *line, text, premises))
             }
             StepKind::View { premises } => {
                 let is_origin = |&premise: &usize| self.feeds(self.node(premise), "", &node.relation, &row(&node.row));
