@@ -13,7 +13,7 @@ use cutwater_plan::{
 };
 use cutwater_rows::Type;
 
-use crate::{Network, Output, ProgramId, Publisher, View};
+use crate::{Audience, Network, Output, ProgramId, Publisher, View};
 
 /// All that some views depend on.
 #[derive(Debug, Default)]
@@ -24,6 +24,8 @@ pub struct Upstream {
     reads: BTreeSet<(Output, Option<usize>)>,
     /// The columns of those that some rule joins with the tenant, though it may not keep them apart.
     joined: BTreeMap<Output, usize>,
+    /// The place of a rule that picks a tenant's share of a shared relation by a comparison.
+    comparing_rule: Option<String>,
 }
 
 /// Why a view cannot be opened.
@@ -36,6 +38,8 @@ impl Network {
     /// By the rules as they are written, which is how they are explained.
     pub fn upstream<'v>(&self, views: impl IntoIterator<Item = &'v View>) -> Upstream {
         let mut upstream = Upstream { reads: views.into_iter().flat_map(View::reads).collect(), ..Upstream::default() };
+        let public = self.views.values().filter(|view| view.audience == Audience::Public);
+        let public = BTreeSet::from_iter(public.flat_map(|view| &view.from).chain([&Output::CLOCK]));
         let mut parsed = BTreeMap::new();
         for (&id, program) in self.programs.iter().rev() {
             let outputs = upstream.reads.iter().filter(|(output, _)| output.publisher == Publisher::Program(id));
@@ -60,6 +64,17 @@ impl Network {
                 let column = joined.get(&*program.plan.relations[input.0].name);
                 upstream.joined.extend(from.iter().filter_map(|&output| Some((output, *column?))));
             }
+            let is_private = |name: &str| {
+                let mut inputs =
+                    program.inputs.iter().filter(|(input, _)| program.plan.relations[input.0].name == name);
+                inputs.any(|(_, from)| !from.iter().all(|output| public.contains(output)))
+            };
+            let rule = rules.rule_that_compares_shared_rows(
+                &names,
+                |name| program.tenant_column_of(name).is_some(),
+                is_private,
+            );
+            upstream.comparing_rule = upstream.comparing_rule.or(rule.map(|(file, line)| format!("{file}:{line}")));
             upstream.relations.insert(id, names);
         }
         upstream
@@ -112,7 +127,11 @@ impl Network {
                 return Err(Leak { reason, help });
             }
         }
-        Ok(())
+        upstream.comparing_rule.map_or(Ok(()), |place| {
+            let reason = format!("the rule at {place} pairs a tenant's rows with shared ones by no common value, or compares them");
+            let help = "the rows that it rejects would show; give that relation a column for the tenant, or a `public` view if it holds no secret";
+            Err(Leak { reason, help: help.to_owned() })
+        })
     }
 
     /// Says which relations of sources are shared behind the views with `explain`.
@@ -126,7 +145,7 @@ impl Network {
         let names = Vec::from_iter(names.map(|(owner, relation)| format!("`{owner}.{}`", relation.name))).join(", ");
         (!names.is_empty()).then(|| {
             format!(
-                "note: through `explain = true`, a tenant can see the rows of {names} that the rules join with its own\n  \
+                "note: through `explain = true`, a tenant can see the rows of {names} that have a value in common with its own\n  \
                 = help: a relation without a column for the tenant is shared by all; give it one if its rows belong to tenants"
             )
         })
@@ -164,6 +183,10 @@ mod tests {
     #[test]
     fn a_view_is_opened_if_all_behind_it_is_one_tenants_or_shared() {
         assert_eq!(check("o(t, n) :- i(t, x), !j(t, x), n = count : { k(t, _) }.", ""), Ok(vec![]));
+        let public = "views.w = { from = 's.c', public = true }";
+        assert!(check("o(t, x) :- i(t, low), c(x), low <= x.", public).is_ok());
+        assert!(check(".decl port(p: number) port(22). o(t, p) :- i(t, low), port(p), low <= p.", "").is_ok());
+        assert!(check("o(t, y) :- i(t, x), y = x + 1, k(u, y), u != t, strlen(u) < 9.", "").is_ok());
         let notes = check("o(t, x) :- i(t, x), !c(x).", "").unwrap();
         assert!(matches!(&notes[..], [note] if note.contains("a tenant can see the rows of `s.c` that")), "{notes:?}");
     }
@@ -180,6 +203,9 @@ mod tests {
                 "",
                 "`s.k`",
             ),
+            ("o(t, x) :- i(t, low), k(_, x), low <= x.", "", "the rule at p.dl:2 pairs"),
+            ("o(t, x) :- i(t, x), j(t, low), k(u, x), low <= strlen(u).", "", "the rule at p.dl:2 pairs"),
+            ("o(t, n) :- i(t, low), n = count : { c(x), low < x }.", "", "the rule at p.dl:2 pairs"),
             // Only its name, or another reader, shows that the column has tenants.
             ("o(t, x) :- i(t, x), !j(_, x).", "", "`s.j` is not kept apart by its column `t`"),
             ("o(t, x) :- i(t, x), !k(_, x).", "views.w = { from = 's.k', tenant_column = 'owner' }", "`s.k` is not"),

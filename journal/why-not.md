@@ -1,0 +1,54 @@
+# Why a row is absent
+
+**The problem.** A tenant's first question is why it can *not* connect. `why` explained only rows that hold, and for a tenant it ended at the view.
+The aim: delete one fact, ask about a row that has gone, and find that fact in the tree every time, and among the first five leaves nine times in ten.
+
+## What is followed
+
+| | names the deleted fact |
+|---|---|
+| each rule's first failing literal | 36 of 85, in a prototype on AWS networks |
+| also each atom that matched with a column left open (**chosen**) | 85 of 85 there |
+
+The first finds a route, but the wrong one. It is kept as the planted bug `following-only-atoms-that-fail`.
+
+A deleted fact can also act through a negation, a `count` or a subsumption. So a row that is in the way gets its own `why`, whose negations are again asked why not,
+and whose aggregates say why they have no further way. The walk is the search of `why`, with its indexes and its order, and reports where that would backtrack.
+
+A test changes one fact under random rules, and follows the steps without a cluster. At its 21st seed it found a bug that 280 trees in the simulation had not: in a table of
+a few rows, an argument such as `x + 1` is checked only after the row is taken, so the atom passed for matched. It has since reached the fact for 4,273 rows of 2,000 programs.
+Its first version had no bound. Working backwards need not end, as `r(x) :- r(cat(x, x))` shows, and it took 74 GB. The examiner's search has bounds on work, nodes and bytes.
+
+## Which cause comes first
+
+The prototype had 42 leaves at the median, and the tree's shape does not say which of them matters. The history does.
+
+| where deletions are found | |
+|---|---|
+| in the sources' logs, as writers are | not built: a `clear`, or an insert that replaces by key, does not list what it deletes, and a fact that never was there costs the whole log |
+| in the sources' streams (**chosen**) | they have each cut's net effect, and a publisher selects one tenant's rows. The log is read only back to that cut, for the transaction |
+
+Recency alone would blame whatever was deleted since. So the views' streams are read too, and a fact that went at the cut at which a view lost a wanted row comes first.
+An archive has no streams, so there the order is by the tree alone: the fewest steps that ask for another row where some match.
+
+`why` stops growing at its `limit`, downstream first. Here that would keep the steps and lose the causes. So the search has a limit of its own, of which each program may use a third
+of what is left, and `limit` only selects the paths to the best causes afterwards.
+
+## Opening the trees to tenants
+
+Filtering the operator's tree would leak by what is left out. Instead each program is evaluated over the tenant's rows alone, so the tree cannot depend on another's.
+The simulation checks that it stays the same to the letter while another tenant writes. What remains is the relations without a tenant column.
+
+| | |
+|---|---|
+| refuse them | a table of ports or prices would rule `explain` out |
+| show them whole | the first version. But in `host(t, vm, s) :- machine(vm, t), placed(vm, s)`, a tenant could ask where another's machine is |
+| show what the tenant's own rows lead to (**chosen**) | such an atom is matched last, by values from those rows, and cannot be asked about itself |
+
+`check` refuses the view if any sign says that such a relation has tenants: another reader's column, the column's name, or a rule that joins it with the tenant.
+The last came from an attempt to break it, in which `!j(_, x)` beside `j(t, _)` turned a tenant's relation into a shared one. That attempt compared 540 requests on 36 programs,
+before and after another tenant's rows came and went, and found no difference.
+
+A second attempt did (bug 870, before any release). In `o(t, vm) :- block(t, lo, hi), nic(vm, ip), lo <= ip, ip <= hi`, nothing leads to `nic` by a value, so the walk took it with
+the asker's, and `failed ip <= hi` gave another's address. `check` now refuses a rule that picks shared rows by a comparison, or by nothing, unless a public view has them.
+A coarse common value, such as a region, still shows rows that the rule then rejects. No analysis can tell that from a key, so `check` names the relation.
