@@ -41,14 +41,11 @@ The simulation checks that it stays the same to the letter while another tenant 
 
 | | |
 |---|---|
-| refuse them | a table of ports or prices would rule `explain` out |
-| show them whole | the first version. But in `host(t, vm, s) :- machine(vm, t), placed(vm, s)`, a tenant could ask where another's machine is |
-| show what the tenant's own rows lead to (**chosen**) | such an atom is matched last, by values from those rows, and cannot be asked about itself |
+| show them whole, unless a sign says that they have tenants | the first version. In `host(t, vm, s) :- machine(vm, t), placed(vm, s)`, a tenant could ask where another's machine is. And `!j(_, x)` beside `j(t, _)` made a tenant's relation pass for shared |
+| show only what the tenant's own rows lead to | "Let a tenant see of shared relations only what its own rows lead to". With `block(t, lo, hi), nic(vm, ip), lo <= ip`, the failed test gave another's address (bug 870) |
+| and refuse rules that pick them by a comparison | "Refuse explain where a comparison picks a tenant's share of a shared relation". Five more shapes showed that address, such as `nic(vm, ip), block(t, ip / 1000)` |
+| refuse them unless a public view has them (**chosen**) | the tree is a function of rows that the tenant may read anyway. A table of ports or prices needs one more view |
 
-`check` refuses the view if any sign says that such a relation has tenants: another reader's column, the column's name, or a rule that joins it with the tenant.
-The last came from an attempt to break it, in which `!j(_, x)` beside `j(t, _)` turned a tenant's relation into a shared one. That attempt compared 540 requests on 36 programs,
-before and after another tenant's rows came and went, and found no difference.
-
-A second attempt did (bug 870, before any release). In `o(t, vm) :- block(t, lo, hi), nic(vm, ip), lo <= ip, ip <= hi`, nothing leads to `nic` by a value, so the walk took it with
-the asker's, and `failed ip <= hi` gave another's address. `check` now refuses a rule that picks shared rows by a comparison, or by nothing, unless a public view has them.
-A coarse common value, such as a region, still shows rows that the rule then rejects. No analysis can tell that from a key, so `check` names the relation.
+Three guesses at who owns such a row were each broken within minutes. The rule that replaced them needs no guess, and removed some 300 lines.
+Its price is that a schema like the reference's, where only `machine` names the tenant, cannot have `explain`.
+Where every relation has its tenant, an attempt to break it compared 540 requests on 36 programs, before and after another tenant's rows came and went, and found no difference.

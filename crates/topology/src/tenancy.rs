@@ -182,7 +182,7 @@ impl Network {
             let (noun, verb) = if names.len() == 1 { ("program", "does") } else { ("programs", "do") };
             format!("note: the {noun} `{}` {verb} not keep tenants apart{why}", names.join("`, `"))
         };
-        notes.into_iter().map(note).chain(self.note_on_shared_relations()).collect()
+        notes.into_iter().map(note).collect()
     }
 
     /// The programs behind tenants' views that do not keep them apart, or do so only in part.

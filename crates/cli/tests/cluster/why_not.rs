@@ -142,38 +142,26 @@ fn explain_opens_both_trees_to_a_tenant_for_its_own_rows_and_closes_them_at_once
 }
 
 #[test]
-fn of_a_shared_relation_a_tenant_learns_only_what_its_own_rows_lead_to() {
+fn a_relation_without_a_tenant_is_explained_only_if_it_is_public() {
     let mut cluster = Cluster::prepare();
     cluster.edit("network.toml", CLOSED, OPEN);
     cluster.edit("network.toml", "inputs.reach =", "inputs.placed = [\"cloud.placed\"]\ninputs.reach =");
     cluster.edit("cloud.dl", ".decl edge", ".decl placed(node: number, rack: number) .decl edge");
     cluster.edit("far.dl", ".input edge,", ".input placed, edge,");
-    cluster.edit("far.dl", "reach(t, a, b), !edge(t, a, b)", "placed(a, b), !placed(b, _), edge(t, a, _)");
+    cluster.edit("far.dl", "reach(t, a, b), !edge(t, a, b)", "placed(a, b), edge(t, a, _)");
+    refused(&mut cluster.command(&["check", "network.toml"]), "`cloud.placed` is read without a tenant");
+
+    cluster.edit(
+        "network.toml",
+        "[views.far]",
+        "[views.placed]\nfrom = [\"cloud.placed\"]\npublic = true\n[views.far]",
+    );
     cluster.up(&[]);
     let acme = cluster.client("tenant:acme", &GATEWAYS);
     acme.add_query("hops", &rules("far")).unwrap();
-    write(&cluster, json!({"insert": {"edge": [["acme", 1, 2], ["acme", 2, 3]], "placed": [[1, 10], [2, 20]]}}));
-    let patterns = [json!([77, 70]), json!([77, null]), json!([null, 70]), json!([null, 77]), json!([1, 77])];
-    let ask = || patterns.clone().map(|pattern| acme.why("hops", &absent(pattern)).unwrap().nodes);
-    let before = ask();
-    write(&cluster, json!({"insert": {"edge": [["globex", 77, 78]], "placed": [[77, 70], [78, 70]]}}));
-    write(&cluster, json!({"delete": {"placed": [[78, 70]]}}));
-    assert_eq!(ask(), before);
-
-    let placed = Why { program: Some("far".into()), relation: Some("placed".into()), ..absent(json!([77, null])) };
-    assert_eq!(refusal(acme.why("hops", &placed)).0, 403);
-    // So such a row is never cut off.
-    let far = Why {
-        relation: Some("far".into()),
-        limit: Some(1),
-        row: vec![json!("acme"), json!(1), json!(10)],
-        absent: false,
-        ..placed
-    };
-    let nodes = acme.why("hops", &far).unwrap().nodes;
-    assert!(nodes.iter().any(|node| node.relation == "placed" && matches!(node.kind, StepKind::Fact { .. })));
+    write(&cluster, json!({"insert": {"edge": [["acme", 1, 2]], "placed": [[1, 10]]}}));
     write(&cluster, json!({"delete": {"placed": [[1, 10]]}}));
-    assert_eq!(first_cause(&acme, absent(json!([1, null]))), (json!([1, 10]), Some(4)));
+    assert_eq!(first_cause(&acme, absent(json!([1, null]))), (json!([1, 10]), Some(2)));
 }
 
 #[test]

@@ -14,7 +14,6 @@ use cutwater_rows::Value;
 use super::{
     allowance::OverLimit,
     search::{Bindings, Choices, Condition, Datum, Instance, agrees, is_check},
-    shared::Turn,
     step::{Premise, Prover},
 };
 use crate::{
@@ -48,8 +47,6 @@ struct Walk<'a> {
     aggregates: BTreeSet<(Variable, Vec<Option<Constant>>)>,
     /// The variables that are written once. Any value will do for them.
     unused: BTreeSet<Variable>,
-    /// Those of the atoms that have matched on the way here.
-    vouched: BTreeSet<Variable>,
     choices: usize,
     is_partial: bool,
 }
@@ -135,7 +132,7 @@ impl<'a> Prover<'a> {
         walk: &mut Walk<'a>,
     ) -> Result<bool, OverLimit> {
         let (condition, choices) = loop {
-            let Some((at, choices)) = self.next_condition(&instance, walk)? else {
+            let Some((at, choices)) = self.search.next_condition(&instance, None)? else {
                 for &result in results {
                     if self.search.evaluate(result, &instance.bindings)?.is_none() {
                         self.note(walk, |it| Ok(Some(Premise::FailedTest(it.text(result.span).into(), vec![None]))))?;
@@ -158,12 +155,7 @@ impl<'a> Prover<'a> {
                     instance.knows(it) || it.variable().is_some_and(|variable| walk.unused.contains(&variable))
                 };
                 let is_open = !atom.arguments.iter().flatten().all(is_settled);
-                let (known, vouched) = (self.search.known(atom, &instance.bindings)?, walk.vouched.clone());
-                atom.arguments
-                    .iter()
-                    .flatten()
-                    .filter_map(Expression::variable)
-                    .for_each(|it| _ = walk.vouched.insert(it));
+                let known = self.search.known(atom, &instance.bindings)?;
                 for number in matches {
                     if fits && !is_open || !walk.take_choice() {
                         break;
@@ -176,7 +168,6 @@ impl<'a> Prover<'a> {
                         holds |= self.walk(extended, results, walk)?;
                     }
                 }
-                walk.vouched = vouched;
                 if fits && is_open && self.rules.program.relations[atom.relation.0].name != clock::NAME {
                     self.note(walk, |it| it.obstacle(&condition, &instance))?;
                 }
@@ -205,25 +196,10 @@ impl<'a> Prover<'a> {
         Ok(holds)
     }
 
-    fn next_condition(
-        &mut self,
-        instance: &Instance<'a>,
-        walk: &Walk,
-    ) -> Result<Option<(usize, Choices<'a>)>, OverLimit> {
-        for turn in Turn::ALL {
-            let may_take = |condition: &Condition| Turn::of(condition, &self.shared, &walk.vouched) <= turn;
-            if let Some(next) = self.search.next_condition(instance, None, &may_take)? {
-                return Ok(Some(next));
-            }
-        }
-        Ok(None)
-    }
-
     /// At a dead end, whatever else fails with the same values. To remove one obstacle would not be enough.
     fn note_other_obstacles(&mut self, instance: &Instance<'a>, walk: &mut Walk<'a>) -> Result<(), OverLimit> {
         for condition in &instance.open {
             let fails = match condition {
-                _ if Turn::of(condition, &self.shared, &walk.vouched) != Turn::Own => false,
                 Condition::Literal(Literal::Present(atom)) => {
                     let known = self.search.known(atom, &instance.bindings)?;
                     self.search.rows_matching(atom.relation, &known, 1)?.is_empty()

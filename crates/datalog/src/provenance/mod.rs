@@ -17,7 +17,6 @@ mod absence;
 mod allowance;
 mod index;
 mod search;
-mod shared;
 mod slice;
 mod step;
 

@@ -173,10 +173,7 @@ impl<'a> Search<'a> {
         visit: &mut Visitor<'_, 'a>,
     ) -> Searched {
         let choices = loop {
-            let Some((at, choices)) = self.next_condition(&instance, recursion, &|_| true)? else {
-                assert!(instance.open.is_empty(), "a checked body is grounded");
-                return visit(self, instance);
-            };
+            let Some((at, choices)) = self.next_condition(&instance, recursion)? else { return visit(self, instance) };
             let condition = instance.open.remove(at);
             match choices {
                 Choices::Check if !self.check(condition, &mut instance)? => return GO_ON,
@@ -212,21 +209,18 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// The place of the condition with the fewest choices, among those that it may take and whose variables are bound far enough.
+    /// The place of the condition with the fewest choices, among those whose variables are bound far enough.
     pub fn next_condition(
         &mut self,
         instance: &Instance<'a>,
         recursion: Option<Recursion>,
-        may_take: &dyn Fn(&Condition) -> bool,
     ) -> Result<Option<(usize, Choices<'a>)>, OverLimit> {
         self.allowance.spend(1 + instance.open.len())?;
-        if let Some(at) =
-            instance.open.iter().position(|condition| is_check(condition, instance) && may_take(condition))
-        {
+        if let Some(at) = instance.open.iter().position(|condition| is_check(condition, instance)) {
             return Ok(Some((at, Choices::Check)));
         }
         let mut best: Option<(usize, usize, Choices)> = None;
-        for (at, condition) in instance.open.iter().enumerate().filter(|(_, condition)| may_take(condition)) {
+        for (at, condition) in instance.open.iter().enumerate() {
             let choices = match condition {
                 Condition::Literal(Literal::Present(atom)) => {
                     Choices::Rows(atom, self.matches(atom, instance, recursion)?)
@@ -255,6 +249,7 @@ impl<'a> Search<'a> {
                 break;
             }
         }
+        assert!(best.is_some() || instance.open.is_empty(), "a checked body is grounded");
         Ok(best.map(|(_, at, choices)| (at, choices)))
     }
 

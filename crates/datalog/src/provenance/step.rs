@@ -3,11 +3,7 @@
 //! Of the instances that the ranks allow, it takes the lowest that it finds. The clauses get a few choices each, and more
 //! only while none has an instance. So a clause that is costly to rule out does not stand in the way of one that holds.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::ControlFlow,
-    sync::LazyLock,
-};
+use std::{collections::BTreeMap, ops::ControlFlow, sync::LazyLock};
 
 use cutwater_plan::{Constant, Plan, RankedRows, Relation, RelationId, Tables, Variable};
 use cutwater_rows::{Row, Value};
@@ -122,8 +118,6 @@ pub struct Prover<'a> {
     pub(super) charges: Vec<Charge>,
     /// If it is thorough, how many choices it has for the further ways of an aggregate.
     thoroughness: Option<usize>,
-    /// The relations that the asker shares with others.
-    pub(super) shared: BTreeSet<RelationId>,
 }
 
 impl<'a> Prover<'a> {
@@ -154,31 +148,13 @@ impl<'a> Prover<'a> {
             parsed: Vec::new(),
         };
         let given = program.relations.iter().map(|relation| rows(inputs.get(&relation.name))).collect();
-        Prover {
-            rules,
-            search,
-            clauses,
-            given,
-            lines: BTreeMap::new(),
-            charges: Vec::new(),
-            thoroughness: None,
-            shared: BTreeSet::new(),
-        }
+        Prover { rules, search, clauses, given, lines: BTreeMap::new(), charges: Vec::new(), thoroughness: None }
     }
 
     /// The same, for rows that stand in the way of another. Its steps have all that could take their row away: also
     /// the ways of a `count` or a `sum`, and why an aggregate has no further way, and a subsumed relation no better row.
     pub fn thorough(self, choices: usize) -> Self {
         Prover { thoroughness: Some(choices), ..self }
-    }
-
-    /// The same, for a tenant who may see only what its own rows lead to of the relations that are shared.
-    pub fn guarding(self, is_shared: impl Fn(&str) -> bool) -> Self {
-        let relations = self.rules.program.relations.iter().zip((0..).map(RelationId));
-        Prover {
-            shared: relations.filter(|(relation, _)| is_shared(&relation.name)).map(|(_, id)| id).collect(),
-            ..self
-        }
     }
 
     /// The last step by which a row is derived, if it is. The row must fit the relation's columns.

@@ -7,8 +7,7 @@
 //! Why a row is absent takes two more passes: `deletions` finds the facts that were there, and `causes` ranks all that was found.
 //!
 //! A tenant's explanation ends with the query, but for the views that have `explain`. Behind those, each program is given that
-//! tenant's rows and the shared ones, and no others. So nothing that is said can depend on another tenant's. It cannot ask about a
-//! shared relation itself, so the steps through those are never cut off.
+//! tenant's rows and those of public views, and no others. So nothing that is said can depend on another tenant's.
 
 mod causes;
 mod deletions;
@@ -84,7 +83,7 @@ pub(crate) async fn why(cluster: &Cluster, question: Why, asker: &str) -> Result
     let memory = if viewer.is_none() { u64::MAX } else { scope.memory() };
     // Only a continuation may ask why there is no other row, or begin with a row that the relation no longer has.
     let may_have_rows = relation.is_some() && row.contains(&None);
-    let tree = Tree::new(network, (!is_absent).then_some(limit), memory, viewer.is_some());
+    let tree = Tree::new(network, (!is_absent).then_some(limit), memory);
     let mut explainer = Explainer { cluster, tree, viewer, is_absent, may_have_rows, memory, lacks: Vec::new() };
     explainer.tree.want(place, &root, row, is_absent);
     explainer.explain(&[(place, scope)]).await?;
@@ -152,7 +151,7 @@ impl Tenant<'_> {
         let is_behind =
             |(id, name): &(ProgramId, &str)| upstream.relations.get(id).is_some_and(|it| it.contains(*name));
         let is_own = program.zip(relation).filter(is_behind).is_some_and(|(id, name)| {
-            network.programs[&id].tenant_column_of(name).is_some_and(|column| confine(row, Some((column, self.name))))
+            confine(row, network.programs[&id].tenant_column_of(name).map(|column| (column, self.name)))
         });
         let detail = "of the programs, a tenant may ask only about its own rows behind a view with `explain`";
         if is_own { Ok(()) } else { Err(Failure::Forbidden(detail.to_owned())) }
@@ -227,7 +226,6 @@ impl Explainer<'_> {
         let (work, patience) = (scope.search_work, self.cluster.patience.clone());
         let allowance = Allowance::new(work, evaluated.room, move || patience.times() > 0);
         let prover = Prover::new(&scope.rules, &evaluated.plan, &evaluated.tables, allowance);
-        let prover = prover.guarding(|relation| relation != clock::NAME && self.tree.is_shared(place, relation));
         let mut prover = if self.is_absent { prover.thorough(CHOICES) } else { prover };
         let mut given = BTreeMap::<_, Vec<_>>::new();
         let room = self.tree.room_for_a_place();

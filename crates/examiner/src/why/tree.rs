@@ -84,18 +84,17 @@ pub(super) struct Tree<'n> {
     replaced: BTreeMap<usize, usize>,
     /// Whether it explains an absence. Then so does each negation in it.
     is_of_absence: bool,
-    is_for_a_tenant: bool,
     bytes: usize,
     max: Size,
 }
 
 impl<'n> Tree<'n> {
     /// One for an absence has no `limit`, as it is cut down afterwards.
-    pub fn new(network: &'n Network, limit: Option<usize>, memory: u64, is_for_a_tenant: bool) -> Self {
+    pub fn new(network: &'n Network, limit: Option<usize>, memory: u64) -> Self {
         let max =
             Size { nodes: limit.unwrap_or(SEARCHED_NODES), bytes: MAX_BYTES.min(memory / SHARE_OF_MEMORY) as usize };
         let (nodes, by_row, goals, replaced) = Default::default();
-        Tree { network, nodes, by_row, goals, replaced, is_of_absence: limit.is_none(), is_for_a_tenant, bytes: 0, max }
+        Tree { network, nodes, by_row, goals, replaced, is_of_absence: limit.is_none(), bytes: 0, max }
     }
 
     /// The node of a row that holds, or of a pattern that is lacking. If it is new, that becomes a goal.
@@ -131,7 +130,8 @@ impl<'n> Tree<'n> {
 
     /// A fact that matches the pattern of a source's node has been deleted.
     pub fn add_deleted(&mut self, pattern: usize, (source, relation): (SourceId, usize), row: Vec<Constant>, cut: Cut) {
-        if !self.has_reserve() {
+        // However full the search has left it, there is as much room again for these.
+        if self.bytes >= 2 * self.max.bytes {
             return;
         }
         let fact = self.add_fact(source, relation, row, Some(cut));
@@ -150,8 +150,7 @@ impl<'n> Tree<'n> {
         let (mut next, mut upstream) = (Vec::new(), BTreeSet::new());
         for (&id, program) in self.network.programs.iter().rev() {
             let (place, is_upstream) = (Place::Program(id), upstream.contains(&Publisher::Program(id)));
-            let is_due = |goal| !self.fills(self.max) || self.is_urgent(place, goal);
-            let has_goals = self.goals.get(&place).is_some_and(|goals| goals.iter().any(is_due));
+            let has_goals = self.goals.get(&place).is_some_and(|goals| !goals.is_empty()) && !self.fills(self.max);
             if has_goals || is_upstream {
                 upstream.extend(program.inputs.iter().flat_map(|(_, from)| from).map(|output| output.publisher));
             }
@@ -173,12 +172,10 @@ impl<'n> Tree<'n> {
 
     /// The oldest goal of a place. Once the room is used, the rest are dropped.
     pub fn next_goal(&mut self, place: Place, room: Size) -> Option<Goal> {
-        loop {
-            let goal = self.goals.get_mut(&place)?.pop_front()?;
-            if !self.fills(room) || self.is_urgent(place, &goal) {
-                return Some(goal);
-            }
+        if self.fills(room) {
+            self.goals.remove(&place);
         }
+        self.goals.get_mut(&place)?.pop_front()
     }
 
     pub fn settle(&mut self, node: usize, kind: StepKind) {
@@ -234,22 +231,6 @@ impl<'n> Tree<'n> {
         premises.for_each(|premise| *premise = last(*premise));
         let order = reachable_from(&nodes, last(0));
         renumber(nodes, &order)
-    }
-
-    /// Whether the asker is a tenant who has this relation in common with others.
-    pub fn is_shared(&self, place: Place, relation: &str) -> bool {
-        let Place::Program(id) = place else { return false };
-        self.is_for_a_tenant && self.network.programs[&id].tenant_column_of(relation).is_none()
-    }
-
-    /// Whether a goal is explained even though the tree is full.
-    fn is_urgent(&self, place: Place, goal: &Goal) -> bool {
-        self.is_shared(place, &goal.relation) && self.has_reserve()
-    }
-
-    /// A full tree has as much room again for what cannot be left to another question.
-    fn has_reserve(&self) -> bool {
-        self.bytes < 2 * self.max.bytes
     }
 
     fn size(&self) -> Size {
@@ -328,8 +309,7 @@ impl<'n> Tree<'n> {
 
     fn push(&mut self, place: Place, relation: &str, row: &Pattern, kind: StepKind) -> usize {
         let program = if let Place::Program(id) = place { Some(self.network.programs[&id].name.clone()) } else { None };
-        let can_be_asked =
-            !matches!(place, Place::Source(_)) && !relation.is_empty() && !self.is_shared(place, relation);
+        let can_be_asked = !matches!(place, Place::Source(_)) && !relation.is_empty();
         let (row, relation) = (self.describe(row), relation.to_owned());
         self.bytes += NODE_BYTES + relation.len();
         let step = Step { relation, row, program, kind, partial: false, circular: Vec::new(), meta: None };

@@ -63,7 +63,7 @@ fn of_any_rules(rng: &mut Rng) -> (Model, Vec<Fact>) {
     (model, facts)
 }
 
-/// A chain of programs, each of which reads `x`, `y` and `z` from the one before or from a source, and the shared `open`.
+/// A chain of programs, each of which reads `x`, `y` and `z` from the one before or from a source, and the public `open`.
 fn apart(rng: &mut Rng) -> (Model, Vec<Fact>) {
     const BODIES: [&str; 11] = [
         "P(t, a, b)",
@@ -106,6 +106,8 @@ fn apart(rng: &mut Rng) -> (Model, Vec<Fact>) {
             .queries
             .push(format!(".decl answer(a: number, b: number) .output answer answer(a, b) :- {view}(_, a, b)."));
     }
+    model.views.insert("open".to_owned(), vec![offer("s0", "open")]);
+    model.view_declarations += " .decl open(b: number) .input open";
     let open = (1..NUMBERS).map(|number| (0, ("open".to_owned(), vec![Constant::Number(number)])));
     let own = Vec::from_iter((0..90).map(|_| fact_of(TENANT, rng)));
     (model, open.chain(own).chain((0..90).map(|_| fact_of(OTHER_TENANT, rng))).collect())
