@@ -47,5 +47,6 @@ The simulation checks that it stays the same to the letter while another tenant 
 | refuse them unless a public view has them (**chosen**) | the tree is a function of rows that the tenant may read anyway. A table of ports or prices needs one more view |
 
 Three guesses at who owns such a row were each broken within minutes. The rule that replaced them needs no guess, and removed some 300 lines.
+One leak was left (bug 874): rows deleted before a revision made their relation public were named as deleted. A tenant now gets such rows only from its cut's revision.
 Its price is that a schema like the reference's, where only `machine` names the tenant, cannot have `explain`.
 Where every relation has its tenant, an attempt to break it compared 540 requests on 36 programs, before and after another tenant's rows came and went, and found no difference.

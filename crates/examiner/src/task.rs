@@ -89,7 +89,7 @@ impl Task {
         let cluster = Cluster { network, at, patience, exchange: exchange.clone() };
         let future = async move {
             match question {
-                Question::Why(question) => why(&cluster, question, &asker).await.map(Document::from),
+                Question::Why(question) => why(&cluster, &catalog, question, &asker).await.map(Document::from),
                 Question::Show { node, relation } => show(&cluster, &node, &relation).await,
                 Question::Preview(definition, dropped) => {
                     preview(&cluster, &catalog, &definition, dropped).await.map(Document::from)

@@ -162,6 +162,11 @@ fn a_relation_without_a_tenant_is_explained_only_if_it_is_public() {
     write(&cluster, json!({"insert": {"edge": [["acme", 1, 2]], "placed": [[1, 10]]}}));
     write(&cluster, json!({"delete": {"placed": [[1, 10]]}}));
     assert_eq!(first_cause(&acme, absent(json!([1, null]))), (json!([1, 10]), Some(2)));
+
+    // What was deleted under an earlier revision may not have been public.
+    cluster.edit("far.dl", "edge(t, a, _)", "edge(t, a, _), b != 0");
+    apply(&cluster);
+    assert_eq!(first_cause(&acme, absent(json!([1, null]))), (json!([1, null]), None));
 }
 
 #[test]

@@ -41,7 +41,14 @@ impl Lack {
 }
 
 /// Adds those facts to the tree. Returns the cuts at which the views lost rows.
-pub(super) async fn find(cluster: &Cluster, lacks: &[Lack], tree: &mut Tree<'_>, memory: u64) -> BTreeSet<Cut> {
+///
+/// Of a relation that is not read by a tenant's name, only the changes after the cut `public_after` count.
+pub(super) async fn find(
+    cluster: &Cluster,
+    lacks: &[Lack],
+    tree: &mut Tree<'_>,
+    (memory, public_after): (u64, Cut),
+) -> BTreeSet<Cut> {
     let mut groups = BTreeMap::<_, Vec<&Lack>>::new();
     lacks.iter().for_each(|lack| groups.entry((lack.output, lack.tenant_column)).or_default().push(lack));
     let groups = Vec::from_iter(groups.into_values());
@@ -55,7 +62,8 @@ pub(super) async fn find(cluster: &Cluster, lacks: &[Lack], tree: &mut Tree<'_>,
 
     let patterns = Vec::from_iter(groups.iter().map(|lacks| Patterns::new(lacks.iter().map(|lack| &*lack.row))));
     let mut deleted = BTreeMap::<(usize, &[u8]), Cut>::new();
-    for (cut, group, changes) in &history {
+    let counts = |(cut, group, _): &&(Cut, usize, _)| *cut > public_after || groups[*group][0].tenant_column.is_some();
+    for (cut, group, changes) in history.iter().filter(counts) {
         for (sign, row) in changes.iter().filter(|&(_, row)| patterns[*group].matching(row).next().is_some()) {
             match sign {
                 Sign::Delete => deleted.insert((*group, row.as_bytes()), *cut),

@@ -25,11 +25,12 @@ use cutwater_datalog::{
 use cutwater_engine::OverBudget;
 use cutwater_plan::{Constant, clock};
 use cutwater_protocol::{
+    Cut,
     examine::{Failure, Why},
     log,
 };
 use cutwater_rows::Row;
-use cutwater_topology::{Network, Output, ProgramId, Publisher, Shard, View};
+use cutwater_topology::{Catalog, Network, Output, ProgramId, Publisher, Shard, View};
 
 use self::{
     deletions::Lack,
@@ -49,7 +50,7 @@ const CHOICES_AT_ROOT: usize = 1_000_000;
 const BYTES_TOGETHER: u64 = 256 << 20;
 const SHARE_TOGETHER: u64 = 4;
 
-pub(crate) async fn why(cluster: &Cluster, question: Why, asker: &str) -> Result<Vec<u8>, Failure> {
+pub(crate) async fn why(cluster: &Cluster, catalog: &Catalog, question: Why, asker: &str) -> Result<Vec<u8>, Failure> {
     let Why { tenant, query, program, relation, mut row, is_absent, explained, limit } = question;
     let network = &*cluster.network;
     let text = query_text(cluster, &tenant, &query).await?;
@@ -95,7 +96,9 @@ pub(crate) async fn why(cluster: &Cluster, question: Why, asker: &str) -> Result
         explainer.explain(&programs.iter().map(scope).collect::<Result<Vec<_>, _>>()?).await?;
     }
     let Explainer { mut tree, viewer, lacks, .. } = explainer;
-    let losses = deletions::find(cluster, &lacks, &mut tree, memory).await;
+    // A relation may have been scrubbed before a revision made it public.
+    let public_after = if viewer.is_some() { revision_began(cluster, catalog) } else { Cut(0) };
+    let losses = deletions::find(cluster, &lacks, &mut tree, (memory, public_after)).await;
     let mut nodes = tree.into_nodes();
     if is_absent {
         nodes = causes::select(nodes, &losses, limit);
@@ -124,6 +127,13 @@ async fn query_text(cluster: &Cluster, tenant: &str, name: &str) -> Result<Strin
         None if !cluster.includes(query.known.id) => Err(Failure::Gone),
         None => Ok(query.text),
     }
+}
+
+/// The cut at which the examined cut's revision came into force, unless it is the first or began in an earlier epoch.
+fn revision_began(Cluster { at, .. }: &Cluster, catalog: &Catalog) -> Cut {
+    let revision = catalog.revisions.iter().find(|revision| revision.number == at.revision);
+    let began = revision.expect("the examined revision").in_force_at;
+    began.filter(|&(epoch, _)| epoch == at.epoch).map_or(Cut(0), |(_, cut)| cut)
 }
 
 fn not_there(cluster: &Cluster, relation: &str) -> Failure {
