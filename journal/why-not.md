@@ -50,3 +50,20 @@ Three guesses at who owns such a row were each broken within minutes. The rule t
 One leak was left (bug 874): rows deleted before a revision made their relation public were named as deleted. A tenant now gets such rows only from its cut's revision.
 Its price is that a schema like the reference's, where only `machine` names the tenant, cannot have `explain`.
 Where every relation has its tenant, an attempt to break it compared 540 requests on 36 programs, before and after another tenant's rows came and went, and found no difference.
+
+## On the reference
+
+On an otherwise idle virtual machine with 32 cores (AMD EPYC), with `bench/run --seed 8301 --batch 1000 --no-oracle --no-peer --why-not quarantine`, in turn with the same build unasked.
+The operator asks, one question after another, about rows that answers have just lost. The aim was 2 s, with no delay to diffs.
+
+| seconds of traffic | questions | median | longest | diffs: p99 | unasked, for 25 s |
+|---|---|---|---|---|---|
+| 25 | 17 | 0.62 s | 0.97 s | 75 ms | 46.5 ms |
+| 25 | 12 | 0.62 s | 1.06 s | 70 ms | 48.3 ms |
+| 125 | 87 | 0.90 s | 2.13 s | 158 ms | 44.7 ms |
+
+A tree had 275 nodes in 55 programs at the median, as every arm of each union is asked. So programs that do not read each other load their inputs together; what that gained by itself was not measured on an idle machine.
+As with `why`, the time grows with the history.
+
+Diffs were delayed. The likely cause is that loading: a log server then has a dozen readers, and served each 16 blocks before it turned to writes again.
+Such readers now get one block a turn ("Serve an explanation's many loads in short turns"). The table is from before that.
