@@ -280,6 +280,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Pins: one rule for every past answer](pins.md)
 - [Images: a restart costs what has changed](images.md)
 - [Audits: tables from an image are soon replaced](audits.md)
+- [The restart of everything](the-restart-of-everything.md)
 - [Handovers: a move copies, and a revision keeps its tables](handovers.md)
 - [The archive is the logs' own entries, in a chain of objects](the-archive.md)
 - [Rules read real values](real-values.md)
