@@ -56,7 +56,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [A cursor names its history, and an answer is never behind one that was served](cursors-name-their-history.md) (partly replaced)
 - [A fixed pace of cuts, set by the size of the network](pace-of-cuts.md) (replaced)
 - [The pace follows the wait for CPU](adaptive-pace.md)
-- [A beat, and a pace by the load](a-beat-and-a-pace-by-load.md)
+- [A beat, and a pace by the load](a-beat-and-a-pace-by-load.md) (partly replaced)
 - [What batches cost, and how many servers a machine gets](the-write-path-with-batches.md)
 - [The run-up to a cut, and what made the tail](the-run-up.md) (partly replaced)
 - [When writes are refused](overload.md) (partly replaced)
@@ -204,7 +204,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Faster hand-over](faster-hand-over.md)
 - [Renaming, removing and freeing files on other threads](files-off-the-roles-thread.md)
 - [One plan for the queries of a shape](one-plan-for-a-shape.md)
-- [One rule for rebuilds](one-rule-for-rebuilds.md)
+- [One rule for rebuilds](one-rule-for-rebuilds.md) (partly replaced)
 - [Several writes of a producer in flight](pipelined-writes.md)
 - [Placement by the graph](placement-by-the-graph.md)
 - [Sending diffs and progress](sending-diffs.md)
@@ -286,7 +286,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Rules read real values](real-values.md)
 - [Clearing and reading one account's facts](one-accounts-facts.md)
 - [Tenants write their own facts](tenants-own-facts.md)
-- [Throttling the sources of an overload](throttling-sources.md)
+- [Throttling the sources of an overload](throttling-sources.md) (partly replaced)
 - [Idle logs](idle-logs.md)
 - [Moving a log to other servers](moving-logs.md)
 - [The pace of a full machine](the-pace-of-a-full-machine.md)
@@ -296,6 +296,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [A starved standby held the floor](a-starved-standby.md)
 - [Breaking images, the archive, tenants' writes and moving logs](breaking-images-archives-and-moves.md)
 - [Checks of images, the archive and scoped clears](checks-of-images-and-the-archive.md)
+- [Why a row is absent](why-not.md)
 - [Beside its peers](beside-its-peers.md)
 - [The benchmarks on the way to 0.8.0](figures-on-the-way-to-0.8.md)
 - [The manual, from its invariants](the-manual-from-its-invariants.md)

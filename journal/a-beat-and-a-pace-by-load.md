@@ -1,5 +1,7 @@
 # A beat, and a pace by the load
 
+> **Partly replaced.** The default pace has since been [halved](the-tail-of-the-reference.md).
+
 ## The problem
 The reference took 17 cores where 2.4 would do. The cost was in many small turns: 300 cuts a second, each of which wakes hundreds of programs, and a turn at every server for nearly each write.
 

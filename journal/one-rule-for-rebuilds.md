@@ -1,5 +1,7 @@
 # One rule for rebuilds
 
+> **Partly replaced.** Exact blame is gone, and a query whose rebuild is too much work now [has a gap, and comes back](a-query-has-a-gap.md).
+
 **The problem.** A rebuild's limit of work was a formula with multipliers of 2, 8, 12, 16 and 1,024, a count of the combinations that the rules might meet, and a record in the registry.
 Each of five attacks on it had found a healthy query that it ended, and added a term ([bug 79](bugs/bug-79-rebuild-ends-a-healthy-query.md)). Two cases were still open, as were
 [165](bugs/bug-165-gap-end-ends-the-wrong-query.md) and [193](bugs/bug-193-a-rebuild-keeps-gateways-unready.md).

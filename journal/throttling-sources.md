@@ -1,5 +1,7 @@
 # Throttling the sources of an overload
 
+> **Partly replaced.** A throttle now [counts bytes, and ends once the copy has caught up](the-tail-of-the-reference.md#the-stall-after-a-load).
+
 **The problem.** When one program could not keep up, [every write to every source was refused](overload.md) until its lag had fallen. A source that the
 program did not read waited as long as the one at fault, and the lag swung.
 
