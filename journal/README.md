@@ -129,6 +129,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Each tenant at its own cut, and where its work runs](tenants-at-their-own-pace.md)
 - [A public view is held once, and each tenant copies only what it searches for](public-views.md)
 - [Explanations and previews are evaluated again, on an examiner](explanations.md)
+- [Why a row is absent](why-not.md)
 - [Reads: fresh, solved from their arguments, and in pages](reads.md)
 - [One spool for backlogs and histories](the-spool.md) (partly replaced)
 - [What a gateway keeps of a watch](gateways-keep-nothing.md)
