@@ -60,7 +60,7 @@ spec:
             matchLabels: { app.kubernetes.io/name: cutwater }
       containers:
         - name: cutwater
-          image: localhost/cutwater:0.7.0
+          image: localhost/cutwater:0.8.0
           env:
             - { name: POD, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: NAMESPACE, valueFrom: { fieldRef: { fieldPath: metadata.namespace } } }
