@@ -14,6 +14,7 @@ use std::{
     fmt::Debug,
     fs,
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -23,6 +24,7 @@ use cutwater_protocol::{
     catalog::{CatalogChange, CatalogTag, StoredCatalog},
     log::{
         AnswerId, Command, Format3Allowance, IdempotencyKey, Registration, Transaction,
+        archive::{ArchiveChange, ArchiveNote, Point, Standing},
         batch::{Batch, BatchBuilder, Header},
     },
     report::{Cause, Failure},
@@ -271,6 +273,18 @@ fn cuts(format: u32) -> Vec<CutEntry> {
     }
     if format >= 12 {
         cuts.push(CutEntry { begins: Begins::Catalog(300), ..CutEntry::default() });
+        let note = ArchiveNote {
+            id: u64::MAX - 6,
+            name: "s3://bucket".into(),
+            exists: true,
+            last: Point { epoch: EPOCH, cut: Cut(3), branch: Some(BranchId(300)), time: EPOCH.began },
+            complete_through: EPOCH.began,
+            gaps: 1,
+            hold: Duration::from_hours(1),
+            standing: Standing::Continues,
+        };
+        let changes = [ArchiveChange::Forget("/gone".into()), ArchiveChange::Note(note)];
+        cuts.extend(changes.map(|change| CutEntry { begins: Begins::Archive(change.into()), ..CutEntry::default() }));
     }
     cuts
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use cutwater_protocol::{
     Cut, CutRange, Position, QueryId,
     log::{
-        AnswerId, Command, GapAnswerPiece, QueryVersion, Registration, RegistryQuotas,
+        AnswerId, Command, GapAnswerPiece, QueryVersion, Registration, RegistryQuotas, Verdict,
         subscriptions::{Acknowledged, Action, Hold, Release, SubscriptionCommand},
     },
 };
@@ -93,6 +93,10 @@ pub(super) fn commands(format: u32) -> Vec<Command> {
         let quotas = RegistryQuotas { queries: 10, text_bytes: 1000, members: 200 };
         commands.push(Command::RegisterWithin { registration: query("old"), quota: 10 });
         commands.push(Command::ReplaceAt { registration: query("new"), version: at(0), quotas });
+        let gap = Verdict::Gap { first: Some(Cut(9300)), reason: "too large".into() };
+        for (number, verdict) in (1..).zip([gap, Verdict::Fits { work: 300 }]) {
+            commands.push(Command::Judge { tenant: "acme".into(), id: QueryId(1), number, verdict });
+        }
     }
     commands
 }
