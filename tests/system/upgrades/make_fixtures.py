@@ -2,14 +2,16 @@
 """Makes the fixtures of a release: `make_fixtures.py BINARY NAME...`, with names of `SHAPES`. A fixture never changes.
 
 The binaries were built from e77be3e9 (format 5), 4162ba98 (6), 8eb817cf (7), 6cc81476 (8), dcdf73f5 (9),
-0885b619 (10) and 48509a76 (11).
+0885b619 (10), 48509a76 (11) and the commit that added its fixtures (12).
 
 The first run has a short retention, so that the logs are compacted and an answer is saved. The second leaves entries in
-the archives. The third leaves some in the write-ahead logs, and is killed.
+the archives. The third leaves some in the write-ahead logs, and is killed. From format 12 on, `local` also
+has an archive of that run.
 """
 
 import json
 import shutil
+import signal
 import sys
 import time
 from dataclasses import dataclass
@@ -19,6 +21,7 @@ from typing import Any
 sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 
 from harness import Cluster, eventually
+from harness.archives import Archive
 from harness.stored import RETENTION, Request, ask, pack
 
 NETWORK = """
@@ -62,6 +65,7 @@ REVISED = {
     "alarms.dl": ".decl alarm(level: number)\n",
     "reach.dl": FILES["reach.dl"] + "reach(t, a, a) :- edge(t, a, _), a > 7.\n",
 }
+FIRST_ARCHIVED_FORMAT = 12
 HEAD = ".decl answer(a: number, b: number)\n.output answer\n"
 REACH = HEAD + "answer(a, b) :- reach(_, a, b).\n"
 QUERIES = {
@@ -214,7 +218,15 @@ class Maker(Cluster):
         self.restart()
         if self.shape.has_moved:
             self.move()
+        archive = Archive(self) if name == "local" and self.status()["format"] >= FIRST_ARCHIVED_FORMAT else None
+        if archive:
+            archiver = archive.start()
+            archive.catch_up()
         served = [(request, ask(self, request)) for request in self.third_run(cursor)]
+        if archive:
+            archive.catch_up()
+            archiver.signal(signal.SIGTERM)
+            eventually(archiver.has_ended)
         if name == "local":
             self.run("backup", self.folder / "last.backup")
         self.crash()

@@ -6,6 +6,7 @@ from contextlib import closing
 
 import pytest
 from harness import events, eventually
+from harness.archives import Archive
 from harness.stored import FIXTURES, Stored
 
 NAMES = sorted(file.name.removesuffix(".tar.xz") for file in FIXTURES.glob("*.tar.xz"))
@@ -53,4 +54,13 @@ def test_a_backup_is_restored_with_its_rows_queries_and_producers(name):
     with cluster:
         cluster.assert_serves_the_same(has_history=False)
         assert json.loads((cluster.data() / "cluster.json").read_text())["format"] == 12
+        assert_goes_on(cluster)
+
+
+def test_an_archive_is_restored_with_its_rows_queries_and_producers():
+    cluster = Stored("format12-local")
+    shutil.rmtree(cluster.data())
+    Archive(cluster).run("restore", "--data", cluster.data())
+    with cluster:
+        cluster.assert_serves_the_same(has_history=False)
         assert_goes_on(cluster)
