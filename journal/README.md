@@ -297,7 +297,6 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [A starved standby held the floor](a-starved-standby.md)
 - [Breaking images, the archive, tenants' writes and moving logs](breaking-images-archives-and-moves.md)
 - [Checks of images, the archive and scoped clears](checks-of-images-and-the-archive.md)
-- [Why a row is absent](why-not.md)
 - [Beside its peers](beside-its-peers.md)
 - [The benchmarks on the way to 0.8.0](figures-on-the-way-to-0.8.md)
 - [The manual, from its invariants](the-manual-from-its-invariants.md)

@@ -17,11 +17,11 @@ The benchmarks mixed four builds in one page, and the README's headline table wa
 
 | | words at f1daa300 | words after | lines at f1daa300 | lines after |
 |---|---|---|---|---|
-| docs/ | 53,836 | 37,560 | 4,536 | 3,248 |
-| of that, the benchmarks | 4,044 | 1,507 | 339 | 118 |
-| README.md | 1,183 | 851 | 121 | 112 |
+| docs/ | 53,836 | 38,642 | 4,536 | 3,312 |
+| of that, the benchmarks | 4,044 | 1,781 | 339 | 138 |
+| README.md | 1,183 | 880 | 121 | 112 |
 | ARCHITECTURE.md | 2,205 | 2,221 | 127 | 127 |
-| for comparison, the crates' `src` without the simulation | | | 164,053 | 164,270 |
+| for comparison, the crates' `src` without the simulation | | | 164,053 | 167,388 |
 
 These are counts of `wc`, which takes the bars of a table for words. So some of the gain is only that tables with one sentence in each row became lists.
 Some words moved, and are not gone: the simulation's guide (607) to [its crate](../crates/sim/README.md), the proxy's configuration to [deploy/](../deploy/haproxy.cfg), and the comparisons with earlier builds to [the journal](figures-on-the-way-to-0.8.md).
@@ -42,3 +42,5 @@ The first seven pages came to 80% of their old length, where 70% was the aim. Mo
 
 A reader who had not written the pages, a model, compared them with the old ones, promise by promise. In the first twelve it found seven promises weakened, two overstated, and about ten dropped, each by a few words.
 "It refuses a store that does not honour `If-None-Match`" had become "the store must honour" it, which turns the product's check into the user's duty. In the other pages it found two more that were wrong, and ten dropped. The writer's own comparison had missed most of these.
+
+Another reader, also a model, then [followed the README, the tutorial and the runbooks](following-the-runbooks.md), and met one command that failed.
