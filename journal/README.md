@@ -296,6 +296,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Should a tenant wait only for the producers that can have its rows?](tenants-and-producers.md)
 - [A starved standby held the floor](a-starved-standby.md)
 - [Breaking images, the archive, tenants' writes and moving logs](breaking-images-archives-and-moves.md)
+- [Breaking queries' gaps, why not, and audits](breaking-gaps-why-not-and-audits.md)
 - [Checks of images, the archive and scoped clears](checks-of-images-and-the-archive.md)
 - [Beside its peers](beside-its-peers.md)
 - [The benchmarks on the way to 0.8.0](figures-on-the-way-to-0.8.md)
