@@ -295,7 +295,9 @@ class Receiver(BaseHTTPRequestHandler):
             event = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
             with self.lock:
                 own = self.stream.events[-1]["cursor"] if self.stream.events else None
-                if event["previous"] == own:
+                # A sink that starts may ask for the cursor, by an empty diff that leads nowhere.
+                is_question = (event["event"], event["cursor"], event["changes"]) == ("diff", own, {})
+                if event["previous"] == own and not is_question:
                     self.stream.events.append(event | {"arrival": time.time()})
                     counts[f"sunk {event['event']}"] += 1
             if random.random() < 0.99:
