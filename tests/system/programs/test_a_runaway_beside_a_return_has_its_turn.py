@@ -32,9 +32,9 @@ def test_a_runaway_beside_a_return_has_its_turn():
 
     with Cluster(FILES, "--pace", "3s") as cluster:
         cluster.register("t", "q", ".decl q(vm: number) .output q q(v) :- o(_, v, 7).")
-        rows = [["acme", n] for n in range(60_000)]
-        # A large step joins from its largest table. From `db`, that is quadratic.
-        dbs = [*rows, ["acme", -1]]
+        rows = [["acme", n] for n in range(5000)]
+        # A large step joins from a table that dwarfs the others. From `db`, that pairs all its rows with all of `vm`.
+        dbs = [["acme", n] for n in range(40 * len(rows))]
         for insert in {"db": dbs, "size": [["t", 1], ["third", 1]]}, {"vm": rows, "patched": rows}:
             assert is_served(cluster, cluster.write("s", insert=insert), patience=90)
         bad = {"size": [["acme", 2**62]]}
