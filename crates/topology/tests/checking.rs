@@ -265,6 +265,19 @@ fn a_program_gets_a_new_version_with_any_that_it_reads() {
 }
 
 #[test]
+fn a_view_gets_a_new_version_with_another_audience() {
+    use cutwater_topology::{Cut, Epoch, Placement, StageOptions};
+    let audiences = ["", ", public = true", ", tenant_column = 'tenant'", ", tenant_column = 'a'"];
+    let with = |audience| network(&format!("views.v = {{ from = 'north.link'{audience} }}"));
+    let options = StageOptions { breaks_queries: true, drops_facts: true, timeout: std::time::Duration::MAX };
+    for (old, new) in audiences.into_iter().flat_map(|old| audiences.map(|new| (old, new))) {
+        let catalog = Catalog::first(with(old), Layout::plan(&with(old), &Placement::default()).unwrap());
+        let next = catalog.stage(&with(new), (Epoch { began: 1, nonce: 1 }, Cut(1)), options).unwrap().commit();
+        assert_eq!(next.network().view_named("v") == catalog.network().view_named("v"), old == new, "{old} to {new}");
+    }
+}
+
+#[test]
 fn inputs_are_fed_by_the_relations_of_their_own_names() {
     let program = |inputs: &str| format!("programs.p = {{ rules = ['facts.dl', 'relay.dl'], {inputs} }}\n");
     for (inputs, expected) in [

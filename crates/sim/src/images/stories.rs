@@ -255,6 +255,12 @@ fn a_restart_from_an_image_heals_a_corruption_that_shows_in_no_output(copy: usiz
         story.corrupt(copy, ["p", "stray"]).await;
         story.cluster.world().kill(other);
         story.cluster.world().restart(copy);
+        story.check_answer().await;
+        // Without a pause, so that some rows are left for the audit's last round.
+        let end = story.cluster.now() + Duration::from_secs(3);
+        while story.counts(copy).audits == 0 && story.cluster.now() < end {
+            story.toggle("c", &format!("d{}", story.position.get() % 7)).await;
+        }
         for round in 0..80 {
             story.toggle("c", &format!("d{}", round % 7)).await;
             story.check_answer().await;
