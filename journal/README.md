@@ -26,6 +26,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [The reference in turn with 0.7.0](the-reference-in-turn-with-0.7.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [Checks of version 0.8](checks-of-version-0.8.md)
+- [Checks before the release of 0.8.0](checks-before-the-release-of-0.8.md)
 - [Three questions for real machines](the-three-questions.md)
 - [A check of seals, the roll call and histories](a-check-of-seals-and-histories.md)
 - [A review of the tests that changed in version 0.6](changed-tests-of-version-0.6.md)
