@@ -40,3 +40,24 @@ In the first run:
 
 ## Does the full size hold its times beside 50,000 reads a second, while a host is destroyed and a zone is lost?
 One machine has neither the disk for it nor a network. [The last run](where-the-time-goes.md#the-second-table) had no reads, and no such faults.
+
+**No.** `estate` at scale 5 for 420 s, seed 85201, on 15 hosts of four cores as in that run. The build was 413c623e, and `bench/readers` ran on two further machines. This is one run.
+Every check held, and the oracle judged 114 tenants, who own 8 million facts. Nobody acted, but to start an empty machine under the destroyed host's name, and to start the killed hosts. Memory peaked at 82 GiB.
+
+| seconds | | diffs: median | p99 | longest |
+|---|---|---|---|---|
+| 0 to 38 | no reads | 614 ms | 2.0 s | 2.5 s |
+| 60 to 100 | reads, from here until 343 | 885 ms | 4.3 s | 5.2 s |
+| 105; 262 | the storm; its restore | | | 7.3 s; 6.4 s |
+| 139 to 204 | a host is destroyed at 140, and its nodes move | 889 ms | 5.1 s | 11.5 s |
+| 300 to 345 | a zone is cut off from all, clients too, for 22 s | 1.3 s | 23 s | 28 s |
+| 386 | all hosts are killed | | | 97 s |
+
+- **The reads reached about 28,000 a second,** with a median of 0.75 s. Each of 25,000 readers waited for its answer, and a fresh read takes as long as a diff. They added 3 cores at the gateways, 1.5 at the evaluators and 2 for packets.
+- **The cut log was slow.** A cut's commit took 67 ms, where it had taken 18. Its followers were the last in most phases, and their servers were the busiest nodes. They also have the registry, which had taken 1.6 million queries by the end.
+  The machines' hosts withheld 7.6 cores, where they had withheld 3.0.
+- **After the kill, the registry had a leader only 38 s after the start,** and the programs went on from their images in that very second. Two of its replicas had been killed while they wrote a snapshot, and so replayed from an earlier one.
+  The longest diff had been waiting for some 10 s before the kill, for a reason that was not traced.
+
+## Is that the build, or the machines?
+The wait without reads is three to four times that of the last run. Since then the pace, the throttles and the writing of streams have changed. Only the same machines, in turn, can tell those from a worse day.
