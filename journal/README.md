@@ -28,6 +28,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Checks of version 0.8](checks-of-version-0.8.md)
 - [Checks before the release of 0.8.0](checks-before-the-release-of-0.8.md)
 - [Three questions for real machines](the-three-questions.md)
+- [The release of 0.8.0, in turn with 0.7.0](the-release-of-0.8-in-turn.md)
 - [A check of seals, the roll call and histories](a-check-of-seals-and-histories.md)
 - [A review of the tests that changed in version 0.6](changed-tests-of-version-0.6.md)
 - [Seven planted bugs that got through](planted-bugs-that-got-through.md)

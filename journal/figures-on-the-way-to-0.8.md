@@ -339,3 +339,7 @@ a workload from a new seed, and ends with a summary. [bench/README.md](../bench/
 For many machines, `bench/cluster --help` has a command for the hosts, one for the clients' machines, and one that merges their results.
 To break such a cluster meanwhile, see [the audit's guide](../tests/audit/README.md#a-cluster-that-someone-else-runs).
 For workers, generate the workload with `tessellate.py --storm --workers 8`, or see `bench/large --help`.
+
+## With a pace of 16 ms
+
+The reference on eight cores had a median of 126 ms and a p99 of 322, and 183 and 420 in the worst of three runs. The deep storm took 0.8 s and its restore 1.3 s, in one run. `ledger` took 1.6 and 2.4 s, and 1.6 and 2.6 s at worst.

@@ -61,3 +61,15 @@ Every check held, and the oracle judged 114 tenants, who own 8 million facts. No
 
 ## Is that the build, or the machines?
 The wait without reads is three to four times that of the last run. Since then the pace, the throttles and the writing of streams have changed. Only the same machines, in turn, can tell those from a worse day.
+
+The stand-in was scale 1 at five times its speed, for 30 s, with seed 85401, on 15 further hosts. The oracle was left out, and every other check held. In the order of the runs:
+
+| build | median | p99 | cores withheld |
+|---|---|---|---|
+| 413c623e | 338 ms | 971 ms | 8.5 |
+| f1daa300, from before those changes | 261 | 585 | 6.6 |
+| 413c623e | 351 | 1,010 | 8.2 |
+| f1daa300 | 420 | 1,380 | 9.8 |
+
+**The wait follows what is withheld, whichever the build:** the four runs have one order by both. So the machines explain much of it, and two runs each show no loss from the changes. They cannot exclude a small one, or one that needs a million queries.
+It also shows what to mend next. Every cut needs every host, so a cluster with a quarter of its cores idle is as slow as its most starved host.
