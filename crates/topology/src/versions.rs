@@ -6,10 +6,10 @@
 use cutwater_runtime::{Build, Formats};
 
 /// The latest format. A data folder of a later one is refused before anything is changed.
-pub const FORMAT: u32 = 12;
+pub const FORMAT: u32 = 13;
 
 /// The earliest format that this build can write and send. A cluster of an earlier one stops all its hosts to upgrade.
-pub const OLDEST_SPOKEN_FORMAT: u32 = 12;
+pub const OLDEST_SPOKEN_FORMAT: u32 = 13;
 
 /// The earliest format that is still read from disk. It never rises.
 pub const OLDEST_FORMAT: u32 = 3;

@@ -111,7 +111,7 @@ def test_a_host_that_is_upgraded_alone_is_refused_and_says_what_to_do():
         cluster.binary = EARLIER
         cluster.launch(3)
         assert cluster.ups[3].wait(60) == 1
-        assert "format 12" in cluster.log(3).splitlines()[-1]
+        assert "format 13" in cluster.log(3).splitlines()[-1]
 
 
 def test_the_answers_that_it_has_saved_for_cursors_and_before_a_failure_serve_after_the_upgrade():
