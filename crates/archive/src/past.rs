@@ -113,7 +113,7 @@ fn explain(failure: Failure, logs: &Replayer) -> anyhow::Error {
         | Failure::TooLarge(why)
         | Failure::Unavailable(why) => why,
         Failure::OverQuota(exceeded) => exceeded.to_string(),
-        Failure::Gone | Failure::InGap | Failure::TooMany => "the rules cannot be evaluated".to_owned(),
+        Failure::Gone | Failure::InGap | Failure::TooMany | Failure::Withheld(_) => "the rules cannot be evaluated".to_owned(),
     };
     anyhow!("at cut {} of {}: {why}", logs.point().cut, format_time(logs.point().time))
 }
@@ -129,7 +129,8 @@ impl Archive {
             let (plan, _) = catalog.network().compile_new_query(text, asker == Shard::OPERATOR)?;
             ensure!(plan.parameters().is_none(), "a question has no `.param`; put constants in their places");
         }
-        let examination = Examination { asker: asker.to_owned(), question, at: examined(&logs, &catalog) };
+        let (at, present) = (examined(&logs, &catalog), catalog.present().id);
+ let examination = Examination { asker: asker.to_owned(), question, at, present };
         offline::examine(catalog, examination, &Replayed(&logs)).map_err(|failure| explain(failure, &logs))
     }
 

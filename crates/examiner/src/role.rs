@@ -92,6 +92,12 @@ impl Examiner {
 
     fn on_request(&mut self, io: &mut dyn Io, link: Link, request: Request) {
         match request {
+            // Its gateway then asks another examiner, or this one a little later.
+            Request::Begin(examination)
+                if examination.asker != Shard::OPERATOR && self.catalog.present().id < examination.present =>
+            {
+                io.close(link);
+            }
             Request::Begin(examination) => {
                 if let Err(failure) = self.enqueue(link, *examination) {
                     io.send(link, &Reply::Failed(failure));

@@ -10,7 +10,7 @@ use cutwater_engine::{Budget, OverBudget, evaluate_ranked};
 use cutwater_plan::{Column, Constant, Plan, RankedRows, Relation, RelationId, Tables};
 use cutwater_protocol::examine::Failure;
 use cutwater_rows::{Arity, Changes, Row, Sign, Tally, Value};
-use cutwater_topology::{Audience, Network, Output, ProgramId, Quota, QuotaExceeded, Quotas, Shard, SourceId};
+use cutwater_topology::{Audience, Catalog, Network, Output, ProgramId, Quota, QuotaExceeded, Quotas, Shard, SourceId};
 
 use crate::task::{Cluster, Wanted};
 
@@ -98,9 +98,17 @@ impl<'n> Scope<'n> {
         Ok(Scope { rules, inputs, budget, input_bytes: u64::MAX, is_of_quotas: false, search_work })
     }
 
-    /// The same, for the operator, who may ask about views of any size.
-    pub fn with_unlimited_inputs(self) -> Self {
-        Scope { input_bytes: u64::MAX, ..self }
+    /// That of a query of the network `then`, for an asker. The operator may ask about views of any size, and a tenant only about
+    /// those that it may still read.
+    pub fn asked_by(self, asker: &str, then: &Network, catalog: &Catalog) -> Result<Self, Failure> {
+        if asker == Shard::OPERATOR {
+            return Ok(Scope { input_bytes: u64::MAX, ..self });
+        }
+        let mut views = self.inputs.keys().filter_map(|name| then.view_named(name)).map(|id| &then.views[&id]);
+        match views.find(|view| !catalog.network().still_shows(view)) {
+            Some(view) => Err(Failure::Withheld(view.name.clone())),
+            None => Ok(self),
+        }
     }
 
     /// The output of a query.

@@ -82,7 +82,7 @@ impl Task {
     pub fn new(
         catalog: Arc<Catalog>,
         network: Arc<Network>,
-        Examination { asker, question, at }: Examination,
+        Examination { asker, question, at, .. }: Examination,
         patience: Patience,
     ) -> Task {
         let exchange = Arc::<Mutex<Exchange>>::default();
@@ -94,7 +94,7 @@ impl Task {
                 Question::Preview(definition, dropped) => {
                     preview(&cluster, &catalog, &definition, dropped).await.map(Document::from)
                 }
-                Question::Ask(text) => ask(&cluster, &asker, &text).await,
+                Question::Ask(text) => ask(&cluster, &catalog, &asker, &text).await,
                 Question::Suppose(transactions) => preview_write(&cluster, &catalog, &transactions).await,
             }
         };

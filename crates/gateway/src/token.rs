@@ -3,11 +3,14 @@
 //! One that names its subject's generation is void once a later one has begun, and no clock has a say. Any other can only be judged by
 //! its time of issue. A revocation then reaches as far ahead as the issuer's clock may be, and a token that is further ahead is
 //! not served. Nor is one whose generation lies beyond the next. So whatever could be served before a revocation is void after it.
+//!
+//! Gateways may differ on a provider's clock, so none serves by what it believes. It first records that in the catalog, where every
+//! revocation finds it.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use cutwater_api::{ErrorCode, Grant, TokenError};
-use cutwater_topology::{Revocations, Revoked};
+use cutwater_topology::{ProviderLead, Revocations, Revoked};
 
 use crate::Refusal;
 
@@ -17,6 +20,10 @@ const LEAD: Duration = Duration::from_secs(4);
 pub(crate) const UNKNOWN_PROVIDER_LEAD: Duration = Duration::from_secs(60);
 /// And if it has. A revocation locks a subject out for so long, should that clock then be corrected.
 const LONGEST_PROVIDER_LEAD: Duration = Duration::from_hours(24);
+/// For so long a provider's lead is recorded.
+const LEAD_TERM: Duration = Duration::from_mins(10);
+/// A smaller difference is not recorded. It is within [`LEAD`], so tokens are still served while a record is renewed.
+const LEAST_RECORDED_LEAD: Duration = Duration::from_secs(2);
 /// How far a generation may be ahead of all that a gateway knows, and yet be of a revocation that it has not heard of.
 const LONGEST_GENERATION_LEAD: Duration = Duration::from_hours(24);
 /// From so long after a revocation, a new token is good even if its `iat` is rounded down to a second.
@@ -42,11 +49,12 @@ pub enum Issuer {
 
 impl Issuer {
     /// What a revocation at the cluster's time `now` must void, if this is the cluster's provider, or else [`Issuer::Secret`].
-    pub fn revoked_at(self, now: SystemTime) -> Revoked {
-        let milliseconds = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+    pub fn revoked_at(self, now: SystemTime, recorded: Option<ProviderLead>) -> Revoked {
+        // A clock of which this gateway knows nothing is taken to have run on since any gateway did.
+        let recorded = recorded.map(|it| if self == Issuer::Provider(None) { ProviderLead { until: u64::MAX, ..it } } else { it });
         Revoked {
             until: milliseconds(Issuer::Secret.latest_issue(now)),
-            provider_until: milliseconds(self.latest_issue(now)),
+            provider_until: milliseconds(self.latest_issue(now).max(reach(recorded, now) + LEAD)),
         }
     }
 
@@ -81,22 +89,31 @@ impl Token {
         })
     }
 
-    /// Refuses it if a revocation at the cluster's time `now` would spare it. If only that is behind the host's `own`, it may be old.
-    pub(crate) fn check_issue(
-        &self,
-        revoked: Option<Revoked>,
-        now: SystemTime,
-        own: SystemTime,
-    ) -> Result<(), Refusal> {
+    /// Refuses it if a revocation at the cluster's time `now` would spare it. That is only for now if this gateway believes it,
+    /// or would by the host's `own` time.
+    pub(crate) fn check_issue(&self, revocations: &Revocations, now: SystemTime, own: SystemTime) -> Result<(), Refusal> {
         if let Some(generation) = self.grant.generation {
-            return check_generation(generation, revoked.map_or(0, |it| it.until), now, own);
+            return check_generation(generation, revocations.of(&self.grant.subject).map_or(0, |it| it.until), now, own);
         }
-        let is_early = |now| self.grant.issued.is_some_and(|issued| issued > self.issuer.latest_issue(now));
-        if !is_early(now) {
-            return Ok(());
-        }
-        let code = if is_early(own) { ErrorCode::BadToken } else { ErrorCode::Unavailable };
+        let recorded = revocations.provider_lead.filter(|_| self.issuer != Issuer::Secret);
+        let Some(issued) = self.grant.issued.filter(|&issued| issued > reach(recorded, now) + LEAD) else { return Ok(()) };
+        let code = if issued > self.issuer.latest_issue(now.max(own)) { ErrorCode::BadToken } else { ErrorCode::Unavailable };
         Err(Refusal::new(code, "the token's `iat` is in the future; set the clock of its issuer, or of the cluster"))
+    }
+
+    /// The lead of its provider's clock, if this gateway believes in more than is recorded.
+    pub(crate) fn unrecorded_lead(&self, recorded: Option<ProviderLead>, now: SystemTime) -> Option<ProviderLead> {
+        let latest = self.issuer.latest_issue(now);
+        let believed = match self.issuer {
+            Issuer::Secret => return None,
+            Issuer::Provider(Some(_)) => latest - LEAD,
+            Issuer::Provider(None) => self.grant.issued.filter(|&issued| issued <= latest)?.min(latest - LEAD),
+        };
+        let is_needed = self.grant.issued.is_some_and(|issued| issued <= latest && issued > reach(recorded, now) + LEAD);
+        (is_needed || believed > reach(recorded, now) + LEAST_RECORDED_LEAD).then(|| ProviderLead {
+            ahead: milliseconds(believed) - milliseconds(now),
+            until: milliseconds(now + LEAD_TERM),
+        })
     }
 
     fn is_voided_by(&self, revoked: Revoked) -> bool {
@@ -113,7 +130,7 @@ impl Token {
 
 /// Takes any generation that the next revocation would void, and not only the present one, as a restore forgets revocations.
 fn check_generation(named: u64, present: u64, now: SystemTime, own: SystemTime) -> Result<(), Refusal> {
-    let next = |now| Issuer::Secret.revoked_at(now).until.max(present + 1);
+    let next = |now| Issuer::Secret.revoked_at(now, None).until.max(present + 1);
     if named < next(now) {
         return Ok(());
     }
@@ -123,6 +140,15 @@ fn check_generation(named: u64, present: u64, now: SystemTime, own: SystemTime) 
         code,
         format!("the token's `cutwater_generation` is later than its subject's, which is {present}"),
     ))
+}
+
+/// The latest time of any provider's that every gateway allows for, at the cluster's time `now`.
+fn reach(recorded: Option<ProviderLead>, now: SystemTime) -> SystemTime {
+    recorded.map_or(now, |lead| time(lead.reach(milliseconds(now))).max(now))
+}
+
+fn milliseconds(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
 fn time(milliseconds: u64) -> SystemTime {
@@ -139,6 +165,44 @@ mod tests {
         Token { grant: Grant { generation, ..Grant::new(Subject::Operator, Some(iat as f64), 1e9, time(0)) }, issuer }
     }
 
+    /// Serves a token as a gateway would, with a second attempt.
+    fn serve(token: &Token, revocations: &mut Revocations, now: SystemTime) -> bool {
+        revocations.provider_lead = token.unrecorded_lead(revocations.provider_lead, now).or(revocations.provider_lead);
+        token.check_issue(revocations, now, now).is_ok()
+    }
+
+    fn revocations(revoked: Option<Revoked>) -> Revocations {
+        let until = std::collections::BTreeMap::from_iter(revoked.map(|it| (Subject::Operator.to_string(), it.until)));
+        serde_json::from_value(serde_json::json!({ "version": 1, "until": until })).unwrap()
+    }
+
+    #[test]
+    fn what_any_gateway_has_served_is_void_whatever_the_revoking_one_believes() {
+        let mut random = fastrand::Rng::with_seed(1012);
+        let (mut revocations, mut now, mut served) = (Revocations::default(), 1000, Vec::new());
+        for _ in 0..3000 {
+            now += [0, 1, 3, 400][random.usize(..4)];
+            let mut belief =
+                || Issuer::Provider([None, Some(0), Some(3), Some(30), Some(900)][random.usize(..5)].map(|it| time(1000 * (now + it))));
+            let (serving, revoking) = (belief(), belief());
+            let token = token(serving, now + [0, 5, 33, 59, 900][random.usize(..5)], None);
+            if serve(&token, &mut revocations, time(1000 * now)) {
+                served.push(token);
+            }
+            let revoked = revoking.revoked_at(time(1000 * now), revocations.provider_lead);
+            assert!(served.iter().all(|token| token.is_voided_by(revoked)));
+        }
+        assert!(served.len() > 1000);
+    }
+
+    #[test]
+    fn a_corrected_clock_locks_nobody_out_for_good() {
+        let (mut revocations, provider) = (Revocations::default(), |second: u64| Issuer::Provider(Some(time(1000 * second))));
+        assert!(serve(&token(provider(1600), 1600, None), &mut revocations, time(1_000_000)));
+        let revoked = provider(9000).revoked_at(time(9_000_000), revocations.provider_lead);
+        assert!(!token(provider(9005), 9005, None).is_voided_by(revoked));
+    }
+
     #[test]
     fn a_token_is_served_exactly_if_a_revocation_at_that_time_would_void_it() {
         let (now, provider) = (time(1_000_000), |second: u64| Issuer::Provider(Some(time(1000 * second))));
@@ -146,18 +210,18 @@ mod tests {
             [(Issuer::Secret, 1004), (Issuer::Provider(None), 1060), (provider(1600), 1604), (provider(5), 1004)]
         {
             for (iat, is_served) in [(last, true), (last + 1, false)] {
-                assert_eq!(token(issuer, iat, None).check_issue(None, now, now).is_ok(), is_served);
-                assert_eq!(token(issuer, iat, None).is_voided_by(issuer.revoked_at(now)), is_served);
+                assert_eq!(serve(&token(issuer, iat, None), &mut Revocations::default(), now), is_served);
+                assert_eq!(token(issuer, iat, None).is_voided_by(issuer.revoked_at(now, None)), is_served);
             }
         }
     }
 
     #[test]
     fn no_clock_decides_about_a_token_that_names_its_generation() {
-        let (now, revoked) = (time(1_000_000), Issuer::Secret.revoked_at(time(1_000_000)));
+        let (now, revoked) = (time(1_000_000), Issuer::Secret.revoked_at(time(1_000_000), None));
         for iat in [0, 1000, 900_000] {
             for (generation, is_void) in [(0, true), (revoked.until - 1, true), (revoked.until, false)] {
-                assert_eq!(token(Issuer::Secret, iat, Some(generation)).check_issue(Some(revoked), now, now), Ok(()));
+                assert_eq!(token(Issuer::Secret, iat, Some(generation)).check_issue(&revocations(Some(revoked)), now, now), Ok(()));
                 assert_eq!(token(Issuer::Secret, iat, Some(generation)).is_voided_by(revoked), is_void);
             }
         }
@@ -171,7 +235,7 @@ mod tests {
         for (present, next) in [(None, 1_004_000), (Some(5), 1_004_000), (Some(9 * day), 9 * day + 1)] {
             let revoked = present.map(|until| Revoked { until, provider_until: until });
             for (generation, code) in [(0, None), (next - 1, None), (next, wait), (next + day, bad), (u64::MAX, bad)] {
-                let checked = token(Issuer::Secret, 0, Some(generation)).check_issue(revoked, now, now);
+                let checked = token(Issuer::Secret, 0, Some(generation)).check_issue(&revocations(revoked), now, now);
                 assert_eq!(checked.err().map(|refusal| refusal.code), code, "{generation} after {present:?}");
             }
         }

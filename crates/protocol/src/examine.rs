@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cutwater_plan::Constant;
-use cutwater_topology::{Definition, QuotaExceeded, SourceId};
+use cutwater_topology::{Definition, QuotaExceeded, RevisionId, SourceId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Cut, Epoch, Lineage, Mark, Position, log::Transaction};
@@ -37,6 +37,8 @@ pub struct Examination {
     pub question: Question,
     /// The cut.
     pub at: ExaminedCut,
+    /// The latest revision. That, or a later one, says what a tenant may still see of the cut.
+    pub present: RevisionId,
 }
 
 /// A cut, as the gateway knows it.
@@ -103,8 +105,6 @@ pub struct Why {
     pub row: Vec<Option<Constant>>,
     /// Whether the question is why no row matches.
     pub is_absent: bool,
-    /// The views that have `explain` in the latest revision, which the gateway knows.
-    pub explained: Vec<String>,
     /// No further row is explained once there are this many nodes.
     pub limit: usize,
 }
@@ -157,6 +157,8 @@ pub enum Failure {
     RowExists(String),
     /// That is not for the asker to see.
     Forbidden(String),
+    /// A revision has since changed who may read the view of this name.
+    Withheld(String),
     /// The cut is no longer kept, or is older than the query.
     Gone,
     /// The evaluation has outgrown one of the tenant's quotas.

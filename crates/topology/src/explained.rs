@@ -20,7 +20,7 @@ pub struct Upstream {
     /// The names of the programs' relations, inner ones too.
     pub relations: BTreeMap<ProgramId, BTreeSet<String>>,
     /// Each relation of a stream, with the column in which a reader finds the tenant.
-    reads: BTreeSet<(Output, Option<usize>)>,
+    pub(crate) reads: BTreeSet<(Output, Option<usize>)>,
 }
 
 /// Why a view cannot be opened.
@@ -75,11 +75,8 @@ impl Network {
         }
         for &(output, read) in &upstream.reads {
             let Some((owner, Relation { name, columns, .. })) = self.relation_of(output) else { continue };
-            let shows_it = |view: &View| {
-                view.audience == Audience::Public && view.from.contains(&output) && view.columns.len() == columns.len()
-            };
             let offered = match output.publisher {
-                Publisher::Source(_) if read.is_none() && self.views.values().any(shows_it) => continue,
+                Publisher::Source(_) if read.is_none() && self.is_public(output) => continue,
                 Publisher::Source(_) if read.is_none() => {
                     let reason = format!("`{owner}.{name}` is read without a tenant, so all its rows could show");
                     let help = "join it on a column for the tenant in every rule; or if it holds no secret, give it a view with `public = true`";
@@ -101,6 +98,12 @@ impl Network {
             }
         }
         Ok(())
+    }
+
+    /// Whether some view shows every tenant all of a relation.
+    pub(crate) fn is_public(&self, output: Output) -> bool {
+        let is_whole = |view: &View| self.relation_of(output).is_some_and(|it| it.1.columns.len() == view.columns.len());
+        self.views.values().any(|view| view.audience == Audience::Public && view.from.contains(&output) && is_whole(view))
     }
 
     /// A relation of a source or a program, with that one's name.

@@ -32,11 +32,12 @@ mod tenancy;
 mod versions;
 mod views;
 mod wiring;
+mod withheld;
 
 pub use balance::{Balancer, Placed};
 pub use catalog::{
     Arrival, Catalog, CatalogStamp, HasFacts, HostChange, HostError, LogMove, LogPlaces, LogSet, Outcome, Place,
-    Reconfigure, Revision, RevisionId, Revocations, Revoked, Span, StageError, StageOptions, Staged,
+    ProviderLead, Reconfigure, Revision, RevisionId, Revocations, Revoked, Span, StageError, StageOptions, Staged,
     TooManyRevocations,
 };
 pub use cut::{Cut, Epoch, Position};

@@ -115,7 +115,6 @@ fn question(query: String, why: &cutwater_client::Why) -> Result<Question> {
         relation: why.relation.clone(),
         row: examine::pattern(&why.row, why.absent).map_err(|error| anyhow!(error))?,
         is_absent: why.absent,
-        explained: Vec::new(),
         limit: why.limit.unwrap_or(examine::DEFAULT_NODES).max(1),
     }))
 }

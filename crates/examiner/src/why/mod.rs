@@ -51,16 +51,15 @@ const BYTES_TOGETHER: u64 = 256 << 20;
 const SHARE_TOGETHER: u64 = 4;
 
 pub(crate) async fn why(cluster: &Cluster, catalog: &Catalog, question: Why, asker: &str) -> Result<Vec<u8>, Failure> {
-    let Why { tenant, query, program, relation, mut row, is_absent, explained, limit } = question;
+    let Why { tenant, query, program, relation, mut row, is_absent, limit } = question;
     let network = &*cluster.network;
     let text = query_text(cluster, &tenant, &query).await?;
-    let is_open = |view: &&View| view.is_explained && explained.contains(&view.name);
+    let is_open = |view: &&View| catalog.network().still_explains(network, view);
     let viewer = (asker != Shard::OPERATOR)
         .then(|| Tenant { name: asker, views: network.views.values().filter(is_open).collect() });
     let (place, scope, sources) = match &program {
         None => {
-            let scope = Scope::of_query(network, &tenant, &text)?;
-            let scope = if viewer.is_none() { scope.with_unlimited_inputs() } else { scope };
+            let scope = Scope::of_query(network, &tenant, &text)?.asked_by(asker, network, catalog)?;
             let sources = scope.sources(network);
             (Place::Query, scope, sources)
         }
@@ -144,7 +143,7 @@ fn not_there(cluster: &Cluster, relation: &str) -> Failure {
 /// An asker who is not the operator.
 struct Tenant<'c> {
     name: &'c str,
-    /// Those that have `explain`, both at the cut and now.
+    /// Those that had `explain` at the cut, and behind which nothing has been closed since.
     views: Vec<&'c View>,
 }
 

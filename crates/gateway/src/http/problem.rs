@@ -100,6 +100,11 @@ impl HttpError {
         HttpError { refusal, errors: Some(first_few(errors.unwrap_or_default())) }
     }
 
+    /// Whether its client is to send the request again.
+    pub(crate) fn is_temporary(&self) -> bool {
+        matches!(status(self.refusal.code), StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS)
+    }
+
     /// The errors of a network.
     pub(crate) fn bad_network(diagnostics: Diagnostics) -> Self {
         let HttpError { refusal, errors } = diagnostics.into();

@@ -10,10 +10,10 @@
 //! Evaluators and examiners know no tokens. They are asked only after the logs have answered, and all that they send is of a cut.
 //! No clock has a part in this. One only decides when a gateway gives up waiting for the catalog, and lets its clients go.
 
-use std::{sync::Arc, time::Duration};
+use std::{sync::Arc, time::{Duration, SystemTime}};
 
 use cutwater_api::TokenError;
-use cutwater_protocol::log;
+use cutwater_protocol::{catalog::CatalogChange, log};
 use cutwater_runtime::{Instant, Io};
 
 use super::{Gateway, Reply, Request, RequestId, Shared, calls, calls::Purpose};
@@ -21,13 +21,17 @@ use crate::{Refusal, Token};
 
 /// For so long a gateway does without a cut that it may serve. A catalog reaches every healthy host much sooner.
 const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(5);
+/// The least time between two attempts to record a provider's lead.
+const LEAD_RECORD_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Gateway {
     /// Starts a request of a client with this token. It ends if the token is revoked.
     pub fn submit_with(&mut self, io: &mut dyn Io, request_id: RequestId, request: Request, token: Arc<Token>) {
-        let (now, revocations) = (self.clock.now(io), &self.shared.catalog.revocations);
-        let (checked, revoked) = (token.check_revocation(revocations, now), revocations.of(&token.grant.subject));
-        if let Err(refusal) = checked.and_then(|()| token.check_issue(revoked, now, io.wall_clock())) {
+        let now = self.clock.now(io);
+        self.record_lead(io, &token, now);
+        let revocations = &self.shared.catalog.revocations;
+        let checked = token.check_revocation(revocations, now);
+        if let Err(refusal) = checked.and_then(|()| token.check_issue(revocations, now, io.wall_clock())) {
             return self.shared.replies.push((request_id, Reply::Refused(refusal)));
         }
         // A write names the catalog by which its token was checked, and is never sent by another.
@@ -35,6 +39,18 @@ impl Gateway {
             self.shared.tokens.insert(request_id, token);
         }
         self.submit(io, request_id, request);
+    }
+
+    /// Tells the catalog if the clock of a token's provider is further ahead than that says. A later token repeats a lost attempt.
+    fn record_lead(&mut self, io: &mut dyn Io, token: &Token, now: SystemTime) {
+        if self.clock.is_read()
+ && io.now() >= self.next_lead_record
+            && let Some(lead) = token.unrecorded_lead(self.shared.catalog.revocations.provider_lead, now)
+        {
+            self.next_lead_record = io.now() + LEAD_RECORD_INTERVAL;
+            let change = log::Command::SetCatalog(CatalogChange::to(&self.shared.catalog.with_provider_lead(lead)));
+            self.shared.call(io, RequestId(u64::MAX), Purpose::Unanswered, log::Request::Change(change));
+        }
     }
 
     /// Whether it has lately had a cut whose catalog it has. If not, long responses are to be broken off.

@@ -26,6 +26,11 @@ impl ClusterClock {
         self.reading.map_or_else(|| io.wall_clock(), |(time, came)| time + (io.now() - came))
     }
 
+    /// Whether that is the cluster's.
+    pub(super) fn is_read(&self) -> bool {
+        self.reading.is_some()
+    }
+
     /// When to ask next.
     pub(super) fn due(&self) -> Instant {
         if self.is_awaited { Instant::NEVER } else { self.asked.map_or(Instant::START, |asked| asked + INTERVAL) }

@@ -296,12 +296,7 @@ impl Entry {
     }
 
     fn ask(&mut self, io: &mut dyn Io, shared: &mut Shared, layout: &Layout, cut: Cut) -> Result<(), Refusal> {
-        let Examine { asker, mut question, cursor, .. } = self.request.clone();
-        if let Question::Why(why) = &mut question {
-            // What has been closed to tenants is closed at once, at any cut.
-            let views = shared.catalog.network().views.values();
-            why.explained = views.filter(|view| view.is_explained).map(|view| view.name.clone()).collect();
-        }
+        let Examine { asker, question, cursor, .. } = self.request.clone();
         let is_kept = cut >= shared.cuts.follower.floor();
         let revision = shared.catalog.revision_at((shared.cuts.epoch(), cut));
         let header = revision.and_then(|revision| shared.cuts.event_header(cut, revision.number)).filter(|_| is_kept);
@@ -329,7 +324,8 @@ impl Entry {
         };
         let examiner = examiners.iter().cycle().nth(first + self.attempts);
         let link = io.connect(*examiner.ok_or_else(|| unavailable("the cluster has no examiner"))?, Service::Examine);
-        io.send(link, &examine::Request::Begin(Box::new(examine::Examination { asker, question, at })));
+        let present = shared.catalog.present().id;
+        io.send(link, &examine::Request::Begin(Box::new(examine::Examination { asker, question, at, present })));
         (self.stage, self.deadline) = (Stage::Asking(cut, link), io.now() + SILENCE + layout.slack);
         self.attempts += 1;
         Ok(())
@@ -347,6 +343,11 @@ fn refusal(failure: Failure, has_cursor: bool) -> Refusal {
         Failure::UnknownRow(detail) => Refusal::new(ErrorCode::UnknownRow, detail),
         Failure::RowExists(detail) => Refusal::new(ErrorCode::RowExists, detail),
         Failure::Forbidden(detail) => Refusal::new(ErrorCode::Forbidden, detail),
+        Failure::Withheld(view) if has_cursor => {
+            let why = format!("a revision has since changed who may read `{view}`; ask at a later cursor");
+            Refusal::new(ErrorCode::CursorGone, why)
+        }
+        Failure::Withheld(view) => unavailable(&format!("a revision is changing who may read `{view}`")),
         Failure::Gone if has_cursor => {
             Refusal::new(ErrorCode::CursorGone, "the cursor is older than the retention, or than the query")
         }

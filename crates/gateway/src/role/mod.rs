@@ -96,6 +96,8 @@ pub struct Gateway {
     /// While it stops, when it last took requests or had one under way.
     last_busy: Instant,
     clock: ClusterClock,
+    /// When it may next try to record the lead of a provider's clock.
+    next_lead_record: Instant,
     /// When the last cut came whose catalog it has.
     last_served_cut: Option<Instant>,
     /// Whether that was recent, at the last poll.
@@ -134,6 +136,7 @@ impl Gateway {
             receives_cuts: false,
             last_busy: Instant::START,
             clock: ClusterClock::default(),
+            next_lead_record: Instant::START,
             last_served_cut: None,
             is_in_touch: false,
             deferred: BTreeMap::new(),

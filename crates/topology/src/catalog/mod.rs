@@ -41,7 +41,7 @@ pub use self::{
     hosts::{HostChange, HostError},
     logs::{Arrival, LogMove, LogPlaces, LogSet, Place},
     removals::HasFacts,
-    revocations::{Revocations, Revoked, TooManyRevocations},
+    revocations::{ProviderLead, Revocations, Revoked, TooManyRevocations},
 };
 use crate::{
     Cut, Declaration, Definition, Epoch, FORMAT, Incompatibility, Layout, Network, Node, NodeKind, PlacementError,

@@ -19,6 +19,25 @@ pub struct Revocations {
     /// Likewise, where it is later.
     #[serde(default)]
     provider_until: BTreeMap<String, u64>,
+    /// How far ahead the tokens of identity providers are served, and so how far a revocation must reach.
+    #[serde(default)]
+    pub provider_lead: Option<ProviderLead>,
+}
+
+/// That a provider's clock has been found to be ahead of the cluster's. All is in milliseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProviderLead {
+    /// By so much.
+    pub ahead: u64,
+    /// Up to this time of the cluster's. It is renewed if the clock still is, so one that has been corrected locks nobody out for good.
+    pub until: u64,
+}
+
+impl ProviderLead {
+    /// The latest time of the provider's for which it vouches, at this time of the cluster's.
+    pub fn reach(self, now: u64) -> u64 {
+        now.min(self.until) + self.ahead
+    }
 }
 
 /// The times of issue up to which a subject's tokens are void, in milliseconds since 1970.
@@ -62,10 +81,19 @@ impl Revocations {
 impl Catalog {
     /// Voids the tokens that another catalog does too, as a part of this version.
     pub fn add_revocations(&mut self, other: &Revocations) {
+        let leads = self.revocations.provider_lead.into_iter().chain(other.provider_lead);
+        Arc::make_mut(&mut self.revocations).provider_lead = leads.max_by_key(|lead| lead.reach(u64::MAX));
         for subject in other.until.keys() {
             let revoked = other.of(subject).expect("one of its subjects");
             Arc::make_mut(&mut self.revocations).add(subject, revoked, self.version);
         }
+    }
+
+    /// Has a provider's tokens served further ahead. It needs no fence: a gateway that lacks it serves fewer.
+    pub fn with_provider_lead(&self, lead: ProviderLead) -> Catalog {
+        let mut next = self.next();
+        Arc::make_mut(&mut next.revocations).provider_lead = Some(lead);
+        next
     }
 
     /// Begins a subject's next generation, and voids what it has been issued up to some times. A clock that has gone back revives none.

@@ -5,11 +5,11 @@ use std::{collections::BTreeMap, sync::Arc};
 use axum::{body::Body, extract::State, http::request::Parts, response::Response};
 use cutwater_api::{Ask, Asked, ErrorCode, Subject};
 use cutwater_protocol::{Position, examine::Question, log::Transaction};
-use cutwater_topology::{Audience, Catalog, Network, Shard, SourceId, View};
+use cutwater_topology::{Catalog, Network, Shard, SourceId};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use super::{inside::examine, read::positions, revisions::confirm_refusal};
+use super::{inside::examine, judging::judged, read::positions};
 use crate::{
     Cursor, Refusal,
     http::{
@@ -52,16 +52,16 @@ pub(super) async fn ask(
     let asker = named.or(asker)?;
     connection(&parts).count_buffer(body.len())?;
     expiry.check()?;
-    let seen = app.catalog();
-    let (catalog, is_operator) = (seen.clone(), asker == Shard::OPERATOR);
-    let Parsed { question, cursor, at_least, history } =
-        match account.run_blocking(move || parse(&catalog, is_operator, &body)).await {
-            Ok(parsed) => parsed,
-            Err(error) => return Err(confirm_refusal((&app, &account), &seen, error).await),
-        };
-    let given = Vec::from_iter(at_least.iter().filter_map(|&(source, position)| Some((source, position?))));
-    history::check(&app, &given, history.as_deref(), true).await?;
-    Ok(examine(&app, (asker, &account, expiry), question, (cursor, at_least)).await?)
+    let (app, asker, account, expiry, body) = (&app, &asker, &account, &expiry, &body);
+    let attempt = |catalog: Arc<Catalog>| async move {
+        let (is_operator, body) = (asker == Shard::OPERATOR, body.clone());
+        let Parsed { question, cursor, at_least, history } =
+            account.run_blocking(move || parse(&catalog, is_operator, &body)).await?;
+        let given = Vec::from_iter(at_least.iter().filter_map(|&(source, position)| Some((source, position?))));
+        history::check(app, &given, history.as_deref(), true).await?;
+        Ok(examine(app, (asker.clone(), account, expiry.clone()), question, (cursor, at_least)).await?)
+    };
+    judged((app, account), attempt).await
 }
 
 /// A question, and what settles its cut.
@@ -91,9 +91,6 @@ fn parse(catalog: &Catalog, is_operator: bool, body: &[u8]) -> Result<Parsed, Ht
                 let why = "a question has no `.param`; put constants in their places, or register it and read it";
                 return Err(Refusal::new(ErrorCode::HasParameters, why).into());
             }
-            if !is_operator {
-                check_no_view_was_wider(then, network, &text)?;
-            }
             (Question::Ask(text), views)
         }
         (None, Some(Transactions(all))) if is_operator => {
@@ -109,20 +106,6 @@ fn parse(catalog: &Catalog, is_operator: bool, body: &[u8]) -> Result<Parsed, Ht
         at_least.extend(sources_of(catalog, &views).into_iter().map(|source| (source, None)));
     }
     Ok(Parsed { question, cursor, at_least, history })
-}
-
-fn check_no_view_was_wider(then: &Network, now: &Network, text: &str) -> Result<(), Refusal> {
-    let was_wider = |view: &&View| {
-        view.audience != Audience::Public
-            && then.views.values().any(|old| old.name == view.name && old.audience != view.audience)
-    };
-    match now.views_named_in(text, false).iter().filter_map(|id| now.views.get(id)).find(was_wider) {
-        Some(View { name, .. }) => {
-            let why = format!("a revision has since changed who may read `{name}`; ask at a later cursor");
-            Err(Refusal::new(ErrorCode::CursorGone, why))
-        }
-        None => Ok(()),
-    }
 }
 
 /// That of a cursor's cut. The cursor itself is checked later, and is good only in the present epoch.

@@ -77,7 +77,7 @@ pub(super) async fn explain_row(
         return Err(Refusal::new(ErrorCode::BadRow, "no relation has so many columns").into());
     }
     let row = examine::pattern(&row, absent).map_err(|detail| Refusal::new(ErrorCode::BadRow, detail))?;
-    let why = examine::Why { tenant, query, program, relation, row, is_absent: absent, limit, explained: Vec::new() };
+    let why = examine::Why { tenant, query, program, relation, row, is_absent: absent, limit };
     Ok(examine(&app, (asker, &owner.account, owner.expiry), Question::Why(why), (cursor, Vec::new())).await?)
 }
 

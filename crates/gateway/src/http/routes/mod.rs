@@ -7,6 +7,7 @@ mod console;
 mod cuts;
 mod hosts;
 mod inside;
+mod judging;
 mod metrics;
 mod openapi;
 mod own_facts;

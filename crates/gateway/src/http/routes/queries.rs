@@ -9,7 +9,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use cutwater_api::{
-    Acknowledgement, ErrorCode, NameVersion, Query, QueryDetails, QueryWarnings,
+    Acknowledgement, ErrorCode, NameVersion, Query, QueryDetails, QueryWarnings, RuleError,
     status::{Column, View},
 };
 use cutwater_datalog::{
@@ -17,11 +17,11 @@ use cutwater_datalog::{
 };
 use cutwater_plan as plan;
 use cutwater_protocol::{QueryId, log::QueryVersion};
-use cutwater_topology::{Audience, Network, Shard};
+use cutwater_topology::{Audience, Catalog, Network, Shard};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::revisions::confirm_refusal;
+use super::judging::judged;
 use crate::{
     Refusal, Reply, Request,
     cursor::ReplayTag,
@@ -136,22 +136,12 @@ pub(super) async fn register_query(
     OwnerWithBody(owner, body): OwnerWithBody,
 ) -> Result<Response, HttpError> {
     let name = query_name(&name?.0)?;
-    let seen = app.catalog();
-    let (network, tenant, query) = (seen.network().clone(), owner.tenant.clone(), name.clone());
-    // Rendering the errors is slow too.
-    let check = move || {
-        let text = text(&body).map_err(HttpError::bad_query)?;
-        let is_operator = tenant == Shard::OPERATOR;
-        let request = Request::register(&network, tenant, query, text.clone()).map_err(HttpError::bad_query)?;
-        let prepared = has_parameters(&text).then(|| network.compile_query(&text, is_operator).ok()).flatten();
-        let warnings =
-            prepared.and_then(|(plan, _)| scan_warning(&text, &plan)).into_iter().chain(query_warnings(&text));
-        Ok::<_, HttpError>((request, first_few(warnings.map(rule_error).collect())))
+    let attempt = |catalog: Arc<Catalog>| {
+        let (tenant, name, body) = (owner.tenant.clone(), name.clone(), body.clone());
+        // Rendering the errors is slow too.
+        owner.account.run_blocking(move || check(catalog.network(), tenant, name, &body))
     };
-    let (request, warnings) = match owner.account.run_blocking(check).await {
-        Ok(checked) => checked,
-        Err(error) => return Err(confirm_refusal((&app, &owner.account), &seen, error).await),
-    };
+    let (request, warnings) = judged((&app, &owner.account), attempt).await?;
     owner.expiry.check()?;
     let of_name = Request::Version { tenant: owner.tenant.clone(), name: name.clone() };
     let RegisterParameters { version, replace } = parameters?.0;
@@ -173,6 +163,16 @@ pub(super) async fn register_query(
     } else {
         (status, Json(QueryWarnings { warnings })).into_response()
     })
+}
+
+/// The request that registers a query, and the warnings about its text.
+fn check(network: &Network, tenant: String, name: String, body: &[u8]) -> Result<(Request, Vec<RuleError>), HttpError> {
+    let text = text(body).map_err(HttpError::bad_query)?;
+    let is_operator = tenant == Shard::OPERATOR;
+    let request = Request::register(network, tenant, name, text.clone()).map_err(HttpError::bad_query)?;
+    let prepared = has_parameters(&text).then(|| network.compile_query(&text, is_operator).ok()).flatten();
+    let warnings = prepared.and_then(|(plan, _)| scan_warning(&text, &plan)).into_iter().chain(query_warnings(&text));
+    Ok((request, first_few(warnings.map(rule_error).collect())))
 }
 
 fn text(body: &[u8]) -> Result<String, Diagnostics> {

@@ -1,6 +1,6 @@
 //! Reading a query: for some arguments, in an order, and a page at a time.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::ready, sync::Arc, time::Duration};
 
 use axum::{
     extract::State,
@@ -13,10 +13,10 @@ use cutwater_protocol::{
     Position,
     read::{Read, SortColumn},
 };
-use cutwater_topology::{Network, SourceId};
+use cutwater_topology::{Catalog, Network, SourceId};
 use serde_json::Value;
 
-use super::revisions::confirm_refusal;
+use super::judging::judged;
 use crate::{
     QueryRead, Refusal, Replay, Watch, WatchStart,
     http::{
@@ -50,11 +50,8 @@ pub(super) async fn read_query(
         json => serde_json::from_slice(json).map_err(|error| Refusal::new(ErrorCode::BadBody, error.to_string()))?,
     };
     drop(headers);
-    let seen = app.catalog();
-    let at_least = match positions(seen.network(), &asked.at_least) {
-        Ok(positions) => positions,
-        Err(refusal) => return Err(confirm_refusal((&app, &account), &seen, refusal).await),
-    };
+    let named = |catalog: Arc<Catalog>| ready(positions(catalog.network(), &asked.at_least).map_err(HttpError::from));
+    let at_least = judged((&app, &account), named).await?;
     let read = parse(&asked)?;
     history::check(&app, &at_least, asked.history.as_deref(), true).await?;
     let window = account.read_window();

@@ -308,21 +308,6 @@ pub(super) async fn latest_catalog(app: &AppState) -> Result<Arc<Catalog>, Refus
     }
 }
 
-/// Makes sure that a refusal by the network of the catalog `seen` would be one by the latest too. A gateway may have
-/// missed a revision, and a client does not send a request again that it has been told is wrong.
-pub(super) async fn confirm_refusal(
-    (app, account): (&Arc<AppState>, &Account),
-    seen: &Catalog,
-    refusal: impl Into<HttpError>,
-) -> HttpError {
-    let app = app.clone();
-    match account.fetch(async move { latest_catalog(&app).await }).await {
-        Ok(latest) if latest.present().id == seen.present().id => refusal.into(),
-        Ok(_) => Refusal::new(ErrorCode::Unavailable, "a new revision has come; send the request again").into(),
-        Err(unconfirmed) => unconfirmed.into(),
-    }
-}
-
 /// The gateway's catalog if it has at least this version, and else the latest, which may not either.
 async fn latest_if_later(app: &AppState, version: u64) -> Result<Arc<Catalog>, Refusal> {
     let own = app.catalog();

@@ -51,16 +51,17 @@ pub(super) async fn revoke(
         Some(oidc) => oidc.read_clocks().await,
         None => vec![Issuer::Secret],
     };
-    let revoked = match app.role.call(Request::Time).await {
-        Reply::Time(now) => {
-            // One time stands for all providers, so it is that of the one whose clock is most ahead.
-            let each = issuers.into_iter().map(|issuer| issuer.revoked_at(now));
-            each.max_by_key(|revoked| revoked.provider_until).expect("an issuer")
-        }
+    let now = match app.role.call(Request::Time).await {
+        Reply::Time(now) => now,
         other => return Err(other.into_refusal().into()),
     };
     let settled = Instant::now() + SETTLING_TIME;
-    let revoking = |catalog: &Catalog| catalog.revoke(&subject, revoked).map(Some).map_err(|error| bad_body(&error));
+    let revoking = |catalog: &Catalog| {
+        // One time stands for all providers, so it is that of the one whose clock is most ahead.
+        let each = issuers.iter().map(|issuer| issuer.revoked_at(now, catalog.revocations.provider_lead));
+        let revoked = each.max_by_key(|revoked| revoked.provider_until).expect("an issuer");
+        catalog.revoke(&subject, revoked).map(Some).map_err(|error| bad_body(&error))
+    };
     let catalog = change_catalog(&app, &operator, revoking).await?;
     tracing::info!(subject, "a subject's tokens are revoked");
     // The operator may have revoked this very token.

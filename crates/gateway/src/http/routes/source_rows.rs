@@ -9,12 +9,12 @@ use axum::{
 use cutwater_api::{ErrorCode, SourceRows, Subject, status::Column};
 use cutwater_protocol::log::{RowsRequest, Scope};
 use cutwater_rows::{Arity, ChangesBuilder, Row, Sign};
-use cutwater_topology::{SourceId, suggest};
+use cutwater_topology::{Catalog, Network, SourceId, suggest};
 
 use super::{
+    judging::judged,
     own_facts,
-    revisions::confirm_refusal,
-    sources::{own_source, reader},
+    sources::{reader, source_for},
     status::describe_source_columns,
 };
 use crate::{
@@ -49,28 +49,13 @@ pub(super) async fn read_rows(
     PathParameter((name, relation)): PathParameter<(String, String)>,
     RawQuery(query): RawQuery,
 ) -> Result<Response, HttpError> {
-    let reader = reader(caller, &name);
-    let (id, seen) = (own_source(&app, &reader, &name).await?, app.catalog());
-    let source = &seen.network().sources[id.0];
-    let Some(index) = source.relation_named(&relation).filter(|_| !source.is_removed) else {
-        let hint = suggest(&relation, source.schema().map(|(_, relation)| &*relation.name));
-        let unknown =
-            Refusal::new(ErrorCode::UnknownRelation, format!("`{name}` has no relation `{relation}`: {hint}"));
-        return Err(confirm_refusal((&app, &reader.account), &seen, unknown).await);
+    let (app, reader, query) = (&app, &reader(caller, &name), &query.unwrap_or_default());
+    let attempt = |catalog: Arc<Catalog>| {
+        let rows = Rows::new(catalog.network(), &reader.subject, (&name, &relation), query);
+        let caller = (reader.account.clone(), reader.expiry.clone());
+        async move { Ok(rows?.respond(app.clone(), caller, "application/json").await?) }
     };
-    let mut scope = decode::scope_of_url(source, index, &query.unwrap_or_default())
-        .map_err(|why| Refusal::new(ErrorCode::BadRequest, why))?;
-    if let Subject::Tenant(tenant) = &reader.subject {
-        own_facts::open_source(seen.network(), &name)?;
-        if scope.is_whole() {
-            scope.prefix = Row::encode([tenant[..].into()]).into();
-        }
-        own_facts::check_scope(tenant, &scope)?;
-    }
-    let (columns, mut encoder) = (describe_source_columns(&source.relations[index]), RowEncoder::default());
-    encoder.set_json_columns(&source.relations[index].json_columns);
-    let rows = Rows { source: id, scope, arity: source.arity(index), columns, front: Vec::new(), encoder, next: None };
-    Ok(rows.respond(app, (reader.account, reader.expiry), "application/json").await?)
+    judged((app, &reader.account), attempt).await
 }
 
 struct Rows {
@@ -82,6 +67,29 @@ struct Rows {
     front: Vec<u8>,
     encoder: RowEncoder,
     next: Option<u64>,
+}
+
+impl Rows {
+    /// Those that a URL names, if the subject may read them.
+    fn new(network: &Network, subject: &Subject, (name, relation): (&str, &str), query: &str) -> Result<Rows, Refusal> {
+        let id = source_for(network, subject, name)?;
+        let source = &network.sources[id.0];
+        let Some(index) = source.relation_named(relation).filter(|_| !source.is_removed) else {
+            let hint = suggest(relation, source.schema().map(|(_, relation)| &*relation.name));
+            return Err(Refusal::new(ErrorCode::UnknownRelation, format!("`{name}` has no relation `{relation}`: {hint}")));
+        };
+        let mut scope =
+            decode::scope_of_url(source, index, query).map_err(|why| Refusal::new(ErrorCode::BadRequest, why))?;
+        if let Subject::Tenant(tenant) = subject {
+            if scope.is_whole() {
+                scope.prefix = Row::encode([tenant[..].into()]).into();
+            }
+            own_facts::check_scope(tenant, &scope)?;
+        }
+        let (columns, mut encoder) = (describe_source_columns(&source.relations[index]), RowEncoder::default());
+        encoder.set_json_columns(&source.relations[index].json_columns);
+        Ok(Rows { source: id, scope, arity: source.arity(index), columns, front: Vec::new(), encoder, next: None })
+    }
 }
 
 impl PagedResponse for Rows {

@@ -21,13 +21,14 @@ use cutwater_protocol::{
         pages::PageToken,
     },
 };
-use cutwater_topology::{Catalog, Source, SourceId};
+use cutwater_topology::{Catalog, Network, Source, SourceId};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::{
     own_facts,
-    revisions::{confirm_refusal, latest_catalog},
+    judging::{is_latest, judged},
+    revisions::latest_catalog,
     status::describe_relations,
 };
 use crate::{
@@ -154,9 +155,9 @@ async fn try_write(
         Ok(write) => write,
         Err((_, Some(write))) if Box::pin(has_used_seq(app, source, &write.batch)).await? => *write,
         Err((refusal, _)) => {
-            let refusal = confirm_refusal((app, account), &seen, refusal).await;
+            let stands = Box::pin(is_latest((app, account), &seen)).await;
             expiry.check()?;
-            return Err(refusal);
+            return if stands? { Err(refusal.into()) } else { Ok(None) };
         }
     };
     if tenant.is_some() {
@@ -300,12 +301,13 @@ pub(super) async fn read_producer(
     PathParameter((name, producer)): PathParameter<(String, String)>,
 ) -> Result<Json<ProducerState>, HttpError> {
     let reader = reader(caller, &name);
-    let source = own_source(&app, &reader, &name).await?;
-    match app
-        .role
-        .call(Request::LatestWrite { source, producer: own_facts::producer_of(&reader.subject, &producer) })
-        .await
-    {
+    let attempt = async |catalog: Arc<Catalog>| {
+        let source = source_for(catalog.network(), &reader.subject, &name)?;
+        let producer = own_facts::producer_of(&reader.subject, &producer);
+        Ok((source, app.role.call(Request::LatestWrite { source, producer }).await))
+    };
+    let (source, reply) = judged((&app, &reader.account), &attempt).await?;
+    match reply {
         Reply::LatestWrite(Some(LatestWrite { seq, position, mark, earlier, checkpoint, continued })) => {
             let epoch = history::epoch(&app, source).await;
             let history = |position, mark| history::of(&app, epoch, source, position, mark);
@@ -392,30 +394,23 @@ pub(super) fn reader(caller: Caller, source: &str) -> Caller {
     }
 }
 
-/// The source of this name, if the caller's token is for it, or is a tenant's that has [its own rows](own_facts) there. Its log refuses a gateway that lacks a revocation.
-pub(super) async fn own_source(
-    app: &Arc<AppState>,
-    Caller { subject, account, expiry }: &Caller,
-    name: &str,
-) -> Result<SourceId, HttpError> {
-    if let Subject::Tenant(_) = subject {
-        expiry.check()?;
-        return Ok(own_facts::open_source(&app.network(), name)?);
-    }
-    if !matches!(subject, Subject::Source(own) if **own == *name) {
-        return Err(Refusal::new(
-            ErrorCode::Forbidden,
-            format!("this needs a token for `source:{name}`, not `{subject}`"),
-        )
-        .into());
-    }
-    let seen = app.catalog();
-    let Some(source) = seen.network().source_named(name) else {
-        let unknown = Refusal::new(ErrorCode::UnknownSource, format!("there is no source `{name}`"));
-        return Err(confirm_refusal((app, account), &seen, unknown).await);
-    };
-    expiry.check()?;
+/// [`source_for`] a caller. Its log refuses a gateway that lacks a revocation.
+async fn own_source(app: &Arc<AppState>, caller: &Caller, name: &str) -> Result<SourceId, HttpError> {
+    let attempt = |catalog: Arc<Catalog>| async move { Ok(source_for(catalog.network(), &caller.subject, name)?) };
+    let source = judged((app, &caller.account), attempt).await?;
+    caller.expiry.check()?;
     Ok(source)
+}
+
+/// The source of this name, if the subject is that source, or is a tenant that has [its own rows](own_facts) there.
+pub(super) fn source_for(network: &Network, subject: &Subject, name: &str) -> Result<SourceId, Refusal> {
+    match subject {
+        Subject::Tenant(_) => own_facts::open_source(network, name),
+        Subject::Source(own) if **own == *name => network
+            .source_named(name)
+            .ok_or_else(|| Refusal::new(ErrorCode::UnknownSource, format!("there is no source `{name}`"))),
+        _ => Err(Refusal::new(ErrorCode::Forbidden, format!("this needs a token for `source:{name}`, not `{subject}`"))),
+    }
 }
 
 struct Log {

@@ -13,7 +13,7 @@ use cutwater_topology::{Network, SourceId};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
-use super::revisions::confirm_refusal;
+use super::judging::judged;
 use crate::{
     Reading, Refusal, Replay, Watch, WatchStart,
     cursor::{ACKED, ReplayTag, Scope},
@@ -291,11 +291,7 @@ async fn confirmed_at_least(
     account: &Account,
     list: Option<&str>,
 ) -> Result<Vec<(SourceId, Position)>, HttpError> {
-    let seen = app.catalog();
-    match at_least(seen.network(), list) {
-        Ok(positions) => Ok(positions),
-        Err(refusal) => Err(confirm_refusal((app, account), &seen, refusal).await),
-    }
+    judged((app, account), |catalog| async move { Ok(at_least(catalog.network(), list)?) }).await
 }
 
 /// The highest position that is listed for each source. A watch keeps this, so it must not grow with the list.
