@@ -79,6 +79,9 @@ pub struct SubscriptionState {
     /// Whether a snapshot has been ordered, and no reader has acknowledged it yet.
     #[serde(default)]
     pub resnapshot: bool,
+    /// How often its readers have acknowledged with `next_series`. A webhook's sink puts that into its ids.
+    #[serde(default)]
+    pub series: u64,
 }
 
 /// How far a subscription's reader has come.
@@ -94,6 +97,9 @@ pub struct SubscriptionAck {
     /// The number of the reader's lease, which this renews.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lease: Option<u64>,
+    /// Raises the subscription's `series`. It needs a lease, and takes no cursor.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub next_series: bool,
 }
 
 /// Which diff may go, whatever its size.

@@ -113,7 +113,9 @@ fn explain(failure: Failure, logs: &Replayer) -> anyhow::Error {
         | Failure::TooLarge(why)
         | Failure::Unavailable(why) => why,
         Failure::OverQuota(exceeded) => exceeded.to_string(),
-        Failure::Gone | Failure::InGap | Failure::TooMany | Failure::Withheld(_) => "the rules cannot be evaluated".to_owned(),
+        Failure::Gone | Failure::InGap | Failure::TooMany | Failure::Withheld(_) => {
+            "the rules cannot be evaluated".to_owned()
+        }
     };
     anyhow!("at cut {} of {}: {why}", logs.point().cut, format_time(logs.point().time))
 }
@@ -130,7 +132,7 @@ impl Archive {
             ensure!(plan.parameters().is_none(), "a question has no `.param`; put constants in their places");
         }
         let (at, present) = (examined(&logs, &catalog), catalog.present().id);
- let examination = Examination { asker: asker.to_owned(), question, at, present };
+        let examination = Examination { asker: asker.to_owned(), question, at, present };
         offline::examine(catalog, examination, &Replayed(&logs)).map_err(|failure| explain(failure, &logs))
     }
 

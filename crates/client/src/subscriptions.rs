@@ -176,10 +176,24 @@ impl Acknowledger {
     /// Fails if its lease is lost. After a pause, the events that have been waiting may have gone to another reader.
     pub fn check_lease(&self, client: &Client) -> Result<(), Error> {
         let has_lapsed = self.lease().is_some_and(|lasts| self.state().renewed.elapsed() >= lasts);
-        let Some((ack, sent)) = has_lapsed.then(|| self.due()).flatten() else { return Ok(()) };
+        if has_lapsed { self.acknowledge_now(client) } else { Ok(()) }
+    }
+
+    /// Returns once what has been applied is acknowledged.
+    pub fn acknowledge_now(&self, client: &Client) -> Result<(), Error> {
+        let Some((ack, sent)) = self.due() else { return Ok(()) };
+        self.on_answered(&ack, sent, self.post(client, &ack))
+    }
+
+    /// Raises the subscription's [`series`](SubscriptionState::series) under its lease, and gives that.
+    pub fn begin_series(&self, client: &Client) -> Result<u64, Error> {
+        self.post(client, &SubscriptionAck { lease: self.lease_number(), next_series: true, ..Default::default() })?;
+        Ok(client.subscription(&self.name)?.state.series)
+    }
+
+    fn post(&self, client: &Client, ack: &SubscriptionAck) -> Result<(), Error> {
         let (path, trail) = (["subscriptions", &self.name, "acks"], &mut Trail::default());
-        let outcome = client.call_within(self.attempt_timeout(), Method::POST, &path, trail, |it| it.json(&ack));
-        self.on_answered(&ack, sent, outcome.map(drop))
+        client.call_within(self.attempt_timeout(), Method::POST, &path, trail, |it| it.json(ack)).map(drop)
     }
 
     /// It grows, as on a slow link a connection takes seconds to open.

@@ -51,7 +51,8 @@ impl Issuer {
     /// What a revocation at the cluster's time `now` must void, if this is the cluster's provider, or else [`Issuer::Secret`].
     pub fn revoked_at(self, now: SystemTime, recorded: Option<ProviderLead>) -> Revoked {
         // A clock of which this gateway knows nothing is taken to have run on since any gateway did.
-        let recorded = recorded.map(|it| if self == Issuer::Provider(None) { ProviderLead { until: u64::MAX, ..it } } else { it });
+        let recorded =
+            recorded.map(|it| if self == Issuer::Provider(None) { ProviderLead { until: u64::MAX, ..it } } else { it });
         Revoked {
             until: milliseconds(Issuer::Secret.latest_issue(now)),
             provider_until: milliseconds(self.latest_issue(now).max(reach(recorded, now) + LEAD)),
@@ -91,13 +92,26 @@ impl Token {
 
     /// Refuses it if a revocation at the cluster's time `now` would spare it. That is only for now if this gateway believes it,
     /// or would by the host's `own` time.
-    pub(crate) fn check_issue(&self, revocations: &Revocations, now: SystemTime, own: SystemTime) -> Result<(), Refusal> {
+    pub(crate) fn check_issue(
+        &self,
+        revocations: &Revocations,
+        now: SystemTime,
+        own: SystemTime,
+    ) -> Result<(), Refusal> {
         if let Some(generation) = self.grant.generation {
-            return check_generation(generation, revocations.of(&self.grant.subject).map_or(0, |it| it.until), now, own);
+            return check_generation(
+                generation,
+                revocations.of(&self.grant.subject).map_or(0, |it| it.until),
+                now,
+                own,
+            );
         }
         let recorded = revocations.provider_lead.filter(|_| self.issuer != Issuer::Secret);
-        let Some(issued) = self.grant.issued.filter(|&issued| issued > reach(recorded, now) + LEAD) else { return Ok(()) };
-        let code = if issued > self.issuer.latest_issue(now.max(own)) { ErrorCode::BadToken } else { ErrorCode::Unavailable };
+        let Some(issued) = self.grant.issued.filter(|&issued| issued > reach(recorded, now) + LEAD) else {
+            return Ok(());
+        };
+        let code =
+            if issued > self.issuer.latest_issue(now.max(own)) { ErrorCode::BadToken } else { ErrorCode::Unavailable };
         Err(Refusal::new(code, "the token's `iat` is in the future; set the clock of its issuer, or of the cluster"))
     }
 
@@ -109,7 +123,8 @@ impl Token {
             Issuer::Provider(Some(_)) => latest - LEAD,
             Issuer::Provider(None) => self.grant.issued.filter(|&issued| issued <= latest)?.min(latest - LEAD),
         };
-        let is_needed = self.grant.issued.is_some_and(|issued| issued <= latest && issued > reach(recorded, now) + LEAD);
+        let is_needed =
+            self.grant.issued.is_some_and(|issued| issued <= latest && issued > reach(recorded, now) + LEAD);
         (is_needed || believed > reach(recorded, now) + LEAST_RECORDED_LEAD).then(|| ProviderLead {
             ahead: milliseconds(believed) - milliseconds(now),
             until: milliseconds(now + LEAD_TERM),
@@ -182,8 +197,11 @@ mod tests {
         let (mut revocations, mut now, mut served) = (Revocations::default(), 1000, Vec::new());
         for _ in 0..3000 {
             now += [0, 1, 3, 400][random.usize(..4)];
-            let mut belief =
-                || Issuer::Provider([None, Some(0), Some(3), Some(30), Some(900)][random.usize(..5)].map(|it| time(1000 * (now + it))));
+            let mut belief = || {
+                Issuer::Provider(
+                    [None, Some(0), Some(3), Some(30), Some(900)][random.usize(..5)].map(|it| time(1000 * (now + it))),
+                )
+            };
             let (serving, revoking) = (belief(), belief());
             let token = token(serving, now + [0, 5, 33, 59, 900][random.usize(..5)], None);
             if serve(&token, &mut revocations, time(1000 * now)) {
@@ -197,7 +215,8 @@ mod tests {
 
     #[test]
     fn a_corrected_clock_locks_nobody_out_for_good() {
-        let (mut revocations, provider) = (Revocations::default(), |second: u64| Issuer::Provider(Some(time(1000 * second))));
+        let (mut revocations, provider) =
+            (Revocations::default(), |second: u64| Issuer::Provider(Some(time(1000 * second))));
         assert!(serve(&token(provider(1600), 1600, None), &mut revocations, time(1_000_000)));
         let revoked = provider(9000).revoked_at(time(9_000_000), revocations.provider_lead);
         assert!(!token(provider(9005), 9005, None).is_voided_by(revoked));
@@ -221,7 +240,10 @@ mod tests {
         let (now, revoked) = (time(1_000_000), Issuer::Secret.revoked_at(time(1_000_000), None));
         for iat in [0, 1000, 900_000] {
             for (generation, is_void) in [(0, true), (revoked.until - 1, true), (revoked.until, false)] {
-                assert_eq!(token(Issuer::Secret, iat, Some(generation)).check_issue(&revocations(Some(revoked)), now, now), Ok(()));
+                assert_eq!(
+                    token(Issuer::Secret, iat, Some(generation)).check_issue(&revocations(Some(revoked)), now, now),
+                    Ok(())
+                );
                 assert_eq!(token(Issuer::Secret, iat, Some(generation)).is_voided_by(revoked), is_void);
             }
         }

@@ -82,6 +82,8 @@ struct Subscription {
     lease: Option<Lease>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     snapshot_order: Option<Position>,
+    #[serde(default)]
+    series: u64,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -218,6 +220,7 @@ impl Subscription {
             acked,
             macs,
             snapshot_order: self.snapshot_order,
+            series: self.series,
             lease,
             is_leased,
         }
@@ -435,6 +438,10 @@ impl Registry {
             Action::NoteResnapshot { lease, .. } if latest.is_some_and(|latest| latest.number == lease) => {
                 return Reply::Done;
             }
+            Action::BeginSeries(lease) if latest.is_some_and(|latest| latest.number == lease) => {
+                subscription.series += 1;
+                return Reply::Done;
+            }
             Action::OrderSnapshot => {
                 subscription.snapshot_order = Some(self.next);
                 self.subscriptions.note(self.next, &name);
@@ -463,7 +470,9 @@ impl Registry {
             Action::Acknowledge(acked, number) if number == latest.map(|lease| lease.number) => {
                 (latest.map(|lease| Lease { renewed: now, ..lease }), acked, Reply::Done)
             }
-            Action::Acknowledge(..) | Action::NoteResnapshot { .. } => return Reply::Subscriptions(Outcome::Leased),
+            Action::Acknowledge(..) | Action::NoteResnapshot { .. } | Action::BeginSeries(_) => {
+                return Reply::Subscriptions(Outcome::Leased);
+            }
             Action::Define { .. }
             | Action::Delete(_)
             | Action::ResumeLease { .. }

@@ -83,7 +83,8 @@ impl<'a> Story<'a> {
     /// Revokes the tokens of `ada`, as the HTTP handler does.
     async fn revoke(&self) -> Arc<Catalog> {
         let Reply::Time(now) = self.ask(Request::Time).await else { panic!("no time") };
-        let catalog = Arc::new(self.cluster.catalog().revoke("tenant:ada", Issuer::Secret.revoked_at(now, None)).unwrap());
+        let catalog =
+            Arc::new(self.cluster.catalog().revoke("tenant:ada", Issuer::Secret.revoked_at(now, None)).unwrap());
         assert_eq!(self.ask(Request::SetCatalog(CatalogChange::to(&catalog))).await, Reply::Done);
         self.inform(self.informed, &catalog);
         while self.ask(Request::RequiredCatalog).await != Reply::CatalogVersion(catalog.version) {

@@ -7,6 +7,7 @@
 
 mod brake;
 pub mod http;
+mod lease;
 pub mod postgres;
 mod shutdown;
 
@@ -16,6 +17,7 @@ use anyhow::Result;
 use cutwater_api::subscriptions::SubscriptionState;
 use cutwater_client::{Client, Consumer, Error, ErrorCode, EventKind, Start, Watch};
 
+pub use self::lease::Lease;
 use self::shutdown::Shutdown;
 
 /// How often a standby asks whether the lease is free.
@@ -42,9 +44,6 @@ pub struct Checkpoint {
     pub may_be_ahead: bool,
 }
 
-/// Fails if the sink's lease has passed to another reader.
-pub type LeaseCheck<'a> = &'a dyn Fn() -> Result<()>;
-
 /// Where events take effect.
 pub trait Target {
     /// Makes sure that it can be used. This is called before the lease is asked for.
@@ -59,7 +58,7 @@ pub trait Target {
     }
 
     /// Applies an event. `data` is its JSON, of any length. Nothing may take effect before the end of that.
-    fn apply(&mut self, kind: EventKind, cursor: &str, data: &mut dyn Read, check_lease: LeaseCheck) -> Result<()>;
+    fn apply(&mut self, kind: EventKind, cursor: &str, data: &mut dyn Read, lease: &Lease) -> Result<()>;
 }
 
 /// The failures of a target after which the sink goes on.
@@ -105,14 +104,15 @@ struct Sink<'a, T> {
 impl<T: Target> Sink<'_, T> {
     fn step(&mut self) -> Result<()> {
         let Some(watch) = &mut self.watch else { return self.take_over() };
-        let acknowledger = watch.acknowledger().cloned();
-        let check_lease = || Ok(acknowledger.iter().try_for_each(|it| it.check_lease(self.client))?);
+        let acknowledger = watch.acknowledger().cloned().expect("it is a subscription's");
+        let lease = Lease::new(self.client, &acknowledger);
         let applying = watch.next_with(|kind, cursor, data| {
             let applying = self.shutdown.delay();
-            self.target.apply(kind, cursor, data, &check_lease).map(|()| applying)
+            self.target.apply(kind, cursor, data, &lease).map(|()| applying)
         })?;
         watch.mark_applied();
         drop(applying);
+        lease.on_applied()?;
         self.backoff = BACKOFF[0];
         Ok(())
     }

@@ -102,8 +102,11 @@ impl Network {
 
     /// Whether some view shows every tenant all of a relation.
     pub(crate) fn is_public(&self, output: Output) -> bool {
-        let is_whole = |view: &View| self.relation_of(output).is_some_and(|it| it.1.columns.len() == view.columns.len());
-        self.views.values().any(|view| view.audience == Audience::Public && view.from.contains(&output) && is_whole(view))
+        let is_whole =
+            |view: &View| self.relation_of(output).is_some_and(|it| it.1.columns.len() == view.columns.len());
+        self.views
+            .values()
+            .any(|view| view.audience == Audience::Public && view.from.contains(&output) && is_whole(view))
     }
 
     /// A relation of a source or a program, with that one's name.

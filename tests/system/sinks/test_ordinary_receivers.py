@@ -72,7 +72,7 @@ def many(port):
 def test_a_large_diff_comes_in_parts_and_each_row_once_though_its_sink_is_killed(cluster):
     receiver = Limited()
     cluster.write("s", insert={"e": many(1)})
-    sink = start_sink(cluster, receiver.url, "--lease", "4s")
+    sink = start_sink(cluster, receiver.url, "--lease", "4s", "--max-body", "1MiB")
     receiver.await_rows(sink, many(1))
     receiver.posts_left = 6
     cluster.write("s", clear=["e"], insert={"e": many(2)})
@@ -87,11 +87,15 @@ def test_a_large_diff_comes_in_parts_and_each_row_once_though_its_sink_is_killed
 
 
 @pytest.mark.bug(560)
-def test_a_snapshot_that_replaces_answers_is_divided_only_with_max_body(cluster):
+def test_a_snapshot_is_divided_only_with_max_body(cluster):
     receiver = Limited()
     cluster.write("s", insert={"e": many(1)})
-    sink = start_sink(cluster, receiver.url)
+    assert "--max-body" in error_of(start_sink(cluster, receiver.url)) and not receiver.rows
+    sink = start_sink(cluster, receiver.url, "--max-body", 16 << 10)
     receiver.await_rows(sink, many(1))
+    eventually(lambda: state(cluster)["acked"])
+    stop(sink)
+    sink = start_sink(cluster, receiver.url)
     order_snapshot(cluster)
     assert "--max-body" in error_of(sink) and sorted(receiver.rows) == many(1)
 

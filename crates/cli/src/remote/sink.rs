@@ -61,7 +61,7 @@ enum Target {
         /// Trust only this certificate for the receiver, in PEM
         #[arg(long, value_name = "FILE")]
         to_ca_cert: Option<PathBuf>,
-        /// Send a larger event in parts, even one that replaces whole answers [default: only diffs, once one has got a 413]
+        /// Send a larger event in parts, which the receiver must keep until the last [default: none is divided]
         #[arg(long, value_name = "SIZE", value_parser = parse_size)]
         max_body: Option<u64>,
         #[command(flatten)]

@@ -10,7 +10,10 @@
 //! Evaluators and examiners know no tokens. They are asked only after the logs have answered, and all that they send is of a cut.
 //! No clock has a part in this. One only decides when a gateway gives up waiting for the catalog, and lets its clients go.
 
-use std::{sync::Arc, time::{Duration, SystemTime}};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use cutwater_api::TokenError;
 use cutwater_protocol::{catalog::CatalogChange, log};
@@ -44,7 +47,7 @@ impl Gateway {
     /// Tells the catalog if the clock of a token's provider is further ahead than that says. A later token repeats a lost attempt.
     fn record_lead(&mut self, io: &mut dyn Io, token: &Token, now: SystemTime) {
         if self.clock.is_read()
- && io.now() >= self.next_lead_record
+            && io.now() >= self.next_lead_record
             && let Some(lead) = token.unrecorded_lead(self.shared.catalog.revocations.provider_lead, now)
         {
             self.next_lead_record = io.now() + LEAD_RECORD_INTERVAL;

@@ -107,6 +107,8 @@ pub enum Action {
     ReleaseDiff(Release),
     /// Sets [`Summary::snapshot_order`]: a `Done` reply.
     OrderSnapshot,
+    /// Raises [`Summary::series`] for the holder of this lease: a `Done` reply, or [`Outcome::Leased`].
+    BeginSeries(u64),
 }
 
 /// A diff that a reader is held at.
@@ -214,6 +216,9 @@ pub struct Summary {
     /// The position of an order for a snapshot, until a cursor that includes it is acknowledged.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub snapshot_order: Option<Position>,
+    /// How often its readers have begun a new series of the ids under which they pass its events on.
+    #[serde(default)]
+    pub series: u64,
     /// The number of its latest lease.
     pub lease: Option<u64>,
     /// Whether that still lasts.

@@ -24,7 +24,7 @@ use sha2::{Digest, Sha256};
 use tempfile::SpooledTempFile;
 
 use super::Receiver;
-use crate::{BACKOFF, LeaseCheck, Setback};
+use crate::{BACKOFF, Lease, Setback};
 
 /// How long the receiver has for a POST, and for how many bytes it has one more second.
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -123,14 +123,14 @@ impl Endpoint {
     }
 
     /// Gives the answer, unless that is a failure which may pass.
-    pub(super) fn post(&self, id: &str, body: &Payload, check_lease: LeaseCheck) -> Result<Answer> {
+    pub(super) fn post(&self, id: &str, body: &Payload, lease: &Lease) -> Result<Answer> {
         // Another reading of an event may have another lease, or its rows in another order.
         let mut digest = Sha256::new();
         io::copy(&mut body.clone(), &mut digest)?;
         let idempotency_key = format!("{id}-{:.16x}", digest.finalize());
         let (began, mut pause) = (Instant::now(), BACKOFF[0]);
         loop {
-            check_lease()?;
+            lease.check()?;
             let (why, retry_after) = match self.attempt(id, &idempotency_key, body)? {
                 Ok(answer) if !answer.status.is_server_error() && !PASSING.contains(&answer.status) => {
                     return Ok(answer);

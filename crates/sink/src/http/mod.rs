@@ -1,10 +1,11 @@
-//! A webhook: one POST for each snapshot or diff, or for each [part](parts) of a large one.
+//! A webhook: one POST for each snapshot or diff, or with `--max-body` for each [part](parts) of a large one.
 //!
 //! Each names the cursor of the one before as `previous`. A receiver that is elsewhere answers `409` with its own, and is believed.
 //! One that keeps no cursor gets each event at least once, from the acknowledged cursor on. That is a replay, so it gets a snapshot
 //! in place of a merged diff.
 
 mod endpoint;
+mod ids;
 mod parts;
 
 use std::{
@@ -19,14 +20,14 @@ use cutwater_client::EventKind;
 use cutwater_client::event::{self, Part};
 use reqwest::{Certificate, StatusCode, Url};
 use serde_json::{Value, json};
-use sha2::{Digest, Sha256};
 use tempfile::SpooledTempFile;
 
 use self::{
     endpoint::{Answer, Endpoint, Payload},
+    ids::Ids,
     parts::{PartCursor, Parts},
 };
-use crate::{Checkpoint, LeaseCheck, Options, Setback, Target};
+use crate::{Checkpoint, Lease, Options, Setback, Target};
 
 /// A larger body waits in a temporary file. It must be whole, and signed, before any of it is sent.
 const MEMORY_BYTES: usize = 8 << 20;
@@ -43,7 +44,7 @@ pub struct Receiver {
     pub root: Option<Certificate>,
     /// The way to it, if there is no direct one.
     pub proxy: Option<Url>,
-    /// A larger event is sent in parts.
+    /// A larger event is sent in parts. Without it none is, as a receiver that was not made for parts would act on half a cut.
     pub max_body: Option<u64>,
     /// For how long it may refuse an event, once it has taken any.
     pub retry_refusals: Duration,
@@ -55,7 +56,7 @@ pub struct Webhook {
     endpoint: Endpoint,
     /// The most that the operator allows a body.
     max_body: Option<u64>,
-    /// The same, or less since the receiver has refused one as too large.
+    /// The same, or less since the receiver has refused a part as too large.
     limit: u64,
     retry_refusals: Duration,
     /// When the receiver began to refuse the event at hand.
@@ -74,8 +75,7 @@ pub struct Webhook {
     keeps_cursor: bool,
     /// Whether the stream is a replay, and has had no snapshot.
     is_replay: bool,
-    /// What ends each id. A snapshot in a replay may take the receiver back, and the diffs from there must not pass for repetitions.
-    id_suffix: String,
+    ids: Ids,
 }
 
 impl Webhook {
@@ -95,7 +95,7 @@ impl Webhook {
             is_verified: false,
             keeps_cursor: false,
             is_replay: false,
-            id_suffix: String::new(),
+            ids: Ids::default(),
         })
     }
 
@@ -111,7 +111,7 @@ impl Webhook {
     }
 
     /// Asks for the receiver's cursor, with a diff that has the head of an event, changes nothing, and follows itself.
-    fn ask(&self, cursor: &str, data: &mut dyn Read, check_lease: LeaseCheck) -> Result<Answer> {
+    fn ask(&self, cursor: &str, data: &mut dyn Read, lease: &Lease) -> Result<Answer> {
         let mut empty = Value::Null;
         event::read(data, |part| {
             if let Part::Head(head) = part {
@@ -120,16 +120,13 @@ impl Webhook {
             }
             anyhow::Ok(())
         })?;
-        // A snapshot may follow at the same cursor, and must not pass for a repetition.
-        let id = format!("{cursor}-question");
         let body = self.body(EventKind::Diff, cursor, Some(cursor), &mut empty.to_string().as_bytes())?;
-        self.endpoint.post(&id, &body, check_lease)
+        self.endpoint.post(&self.ids.question(cursor, lease.number()), &body, lease)
     }
 
     /// Makes sure that the receiver has what was acknowledged, if it keeps a cursor. It may refuse the question.
-    fn verify(&mut self, cursor: &str, event: &mut dyn Read, check_lease: LeaseCheck) -> Result<()> {
-        let Answer { status, text, .. } = self.ask(cursor, event, check_lease)?;
-        if let Some(own) = own_cursor(&text).filter(|_| status == StatusCode::CONFLICT) {
+    fn verify(&mut self, cursor: &str, event: &mut dyn Read, lease: &Lease) -> Result<()> {
+        if let Some(own) = own_cursor(&self.ask(cursor, event, lease)?) {
             self.keeps_cursor = true;
             ensure!(own == self.previous, self.go_to(own));
         }
@@ -138,12 +135,12 @@ impl Webhook {
     }
 
     /// Lets a snapshot in a replay pass, unless the receiver keeps a cursor. That can have the diff which the snapshot stands for.
-    fn admit_snapshot(&mut self, cursor: &str, body: &Payload, check_lease: LeaseCheck) -> Result<()> {
+    fn admit_snapshot(&mut self, cursor: &str, body: &Payload, lease: &Lease) -> Result<()> {
         if !self.keeps_cursor {
-            self.verify(cursor, &mut body.clone(), check_lease)?;
+            self.verify(cursor, &mut body.clone(), lease)?;
         }
         ensure!(!self.keeps_cursor, Setback::Again("the receiver keeps a cursor".to_owned()));
-        (self.is_replay, self.id_suffix) = (false, format!("-from-{cursor}"));
+        self.is_replay = false;
         Ok(())
     }
 
@@ -155,65 +152,65 @@ impl Webhook {
 
     /// Succeeds if the answer to a POST shows that the receiver is at its cursor.
     fn settle(&mut self, cursor: &str, answer: &Answer) -> Result<()> {
-        if answer.status == StatusCode::CONFLICT {
-            let own = own_cursor(&answer.text);
-            let own = own.with_context(|| format!("{}, and not {{\"cursor\": ITS_OWN}}", answer.describe()))?;
+        if let Some(own) = own_cursor(answer) {
             self.keeps_cursor = true;
             ensure!(own.as_deref() == Some(cursor), self.go_to(own));
         } else if !answer.status.is_success() {
             // A receiver that has never taken anything is set up wrongly. Any other may be in a deployment.
             let has_taken = self.acked.is_some() || self.previous.is_some();
             let is_recent = self.refused.get_or_insert_with(Instant::now).elapsed() < self.retry_refusals;
-            ensure!(has_taken && is_recent && answer.status != StatusCode::GONE, answer.describe());
-            bail!(Setback::Unreachable(answer.describe()));
+            let hint = if answer.status == StatusCode::CONFLICT { r#", and not {"cursor": ITS_OWN}"# } else { "" };
+            let why = answer.describe() + hint;
+            ensure!(has_taken && is_recent && answer.status != StatusCode::GONE, why);
+            bail!(Setback::Unreachable(why));
         }
         self.refused = None;
         (self.previous, self.has_objected, self.is_verified) = (Some(cursor.to_owned()), false, true);
         Ok(())
     }
 
-    /// Posts an event whole if the receiver takes that, and otherwise in parts.
-    fn deliver(&mut self, kind: EventKind, cursor: &str, body: &Payload, check_lease: LeaseCheck) -> Result<()> {
+    /// Posts an event whole, unless it is too large and the operator allows parts, or the receiver has had some already.
+    fn deliver(&mut self, kind: EventKind, cursor: &str, body: &Payload, lease: &Lease) -> Result<()> {
         let previous = self.previous.clone().filter(|_| kind != EventKind::Snapshot).unwrap_or_default();
         let at = PartCursor::parse(&previous).unwrap_or(PartCursor { base: &previous, event: cursor, rows: 0 });
         let why = "the receiver has had only some parts of an event, which is no longer served as it was";
         ensure!(at.event == cursor, Setback::Diverged(why.to_owned()));
-        let text = || io::read_to_string(body.clone());
-        let is_large = at.rows > 0 || body.size > self.limit;
-        // A receiver that was not made for parts would take the first for the whole answers.
-        let must_be_whole = |text: &str| Parts::parse(text).map(|parts| parts.replaces_answers());
-        let may_divide = self.max_body.is_some() || at.rows > 0;
-        if !is_large || !may_divide && must_be_whole(&text()?)? {
-            let answer = self.endpoint.post(&format!("{cursor}{}", self.id_suffix), body, check_lease)?;
+        if at.rows == 0 && (self.max_body.is_none() || body.size <= self.limit) {
+            let id = if kind == EventKind::Snapshot {
+                self.ids.series = lease.begin_series()?;
+                self.ids.snapshot(cursor)
+            } else {
+                self.ids.diff(cursor)
+            };
+            let answer = self.endpoint.post(&id, body, lease)?;
             if answer.status != StatusCode::PAYLOAD_TOO_LARGE {
                 return self.settle(cursor, &answer);
             }
             ensure!(
-                may_divide || !must_be_whole(&text()?)?,
-                "{}. These {} bytes replace whole answers. To send them in parts, give --max-body",
+                self.max_body.is_some(),
+                "{}. Let it take these {} bytes. Or if it keeps parts until the last has come, give --max-body",
                 answer.describe(),
                 body.size
             );
             self.lower_limit(body.size);
         }
-        self.deliver_parts(&Parts::parse(&text()?)?, at, check_lease)
+        self.deliver_parts(&Parts::parse(&io::read_to_string(body.clone())?)?, at, lease)
     }
 
     /// Posts the parts that the receiver lacks.
-    fn deliver_parts(&mut self, parts: &Parts, mut at: PartCursor, check_lease: LeaseCheck) -> Result<()> {
-        // A part passes for a repetition only if those before it were the same too.
-        let mut bounds = Sha256::new_with_prefix(at.to_string());
+    fn deliver_parts(&mut self, parts: &Parts, mut at: PartCursor, lease: &Lease) -> Result<()> {
+        self.ids.series = lease.begin_series()?;
         loop {
-            let rows = parts.next(at.rows, self.limit.try_into().unwrap_or(usize::MAX), at)?;
+            let rows = parts.next(at.rows, self.limit.try_into().unwrap_or(usize::MAX), at);
             let (next, is_last) = (PartCursor { rows: rows.end, ..at }, rows.end == parts.rows());
             let cursor = if is_last { at.event.to_owned() } else { next.to_string() };
-            let with_this = bounds.clone().chain_update(next.to_string());
-            let id = format!("{}{}-{}-{:.8x}", at.event, self.id_suffix, rows.start, with_this.clone().finalize());
             let mut body = SpooledTempFile::new(usize::MAX);
-            body.write_all(parts.render(rows, self.previous.as_deref(), &cursor)?.as_bytes())?;
+            body.write_all(parts.render(rows.clone(), self.previous.as_deref(), &cursor)?.as_bytes())?;
             let body = Payload::new(body)?;
-            let answer = self.endpoint.post(&id, &body, check_lease)?;
+            let answer = self.endpoint.post(&self.ids.part(at.event, &rows), &body, lease)?;
             if answer.status == StatusCode::PAYLOAD_TOO_LARGE {
+                let why = "which cannot be divided further, as the event's head or one of its rows is so large";
+                ensure!(rows.len() > 1, "{}. Let it take these {} bytes, {why}", answer.describe(), body.size);
                 self.lower_limit(body.size);
                 continue;
             }
@@ -221,7 +218,7 @@ impl Webhook {
             if is_last {
                 return Ok(());
             }
-            (at, bounds) = (next, with_this);
+            at = next;
         }
     }
 
@@ -238,6 +235,7 @@ impl Target for Webhook {
     }
 
     fn checkpoint(&mut self, subscription: &SubscriptionState) -> Result<Option<Checkpoint>> {
+        self.ids = Ids::of(subscription);
         // If that has moved, another sink may have delivered since the objection.
         self.has_objected &= self.acked == subscription.acked;
         self.refused.take_if(|_| self.acked != subscription.acked);
@@ -262,23 +260,24 @@ impl Target for Webhook {
         self.must_ask
     }
 
-    fn apply(&mut self, kind: EventKind, cursor: &str, data: &mut dyn Read, check_lease: LeaseCheck) -> Result<()> {
+    fn apply(&mut self, kind: EventKind, cursor: &str, data: &mut dyn Read, lease: &Lease) -> Result<()> {
         if kind == EventKind::Progress {
-            return if self.is_verified { Ok(()) } else { self.verify(cursor, data, check_lease) };
+            return if self.is_verified { Ok(()) } else { self.verify(cursor, data, lease) };
         } else if self.must_ask {
-            self.settle(cursor, &self.ask(cursor, data, check_lease)?)?;
+            self.settle(cursor, &self.ask(cursor, data, lease)?)?;
             // It has taken that, so it keeps no cursor.
             bail!(self.go_to(None));
         }
         let body = self.body(kind, cursor, self.previous.as_deref(), data)?;
         if kind == EventKind::Snapshot && self.is_replay {
-            self.admit_snapshot(cursor, &body, check_lease)?;
+            self.admit_snapshot(cursor, &body, lease)?;
         }
-        self.deliver(kind, cursor, &body, check_lease)
+        self.deliver(kind, cursor, &body, lease)
     }
 }
 
 /// What a `409` says: the receiver's cursor, or that it has none.
-fn own_cursor(text: &str) -> Option<Option<String>> {
+fn own_cursor(answer: &Answer) -> Option<Option<String>> {
+    let text = (answer.status == StatusCode::CONFLICT).then_some(&answer.text)?;
     serde_json::from_value(serde_json::from_str::<Value>(text).ok()?.get_mut("cursor")?.take()).ok()
 }

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, fmt, ops::Range};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use cutwater_client::event::Sign;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
@@ -72,15 +72,8 @@ impl<'a> Parts<'a> {
         self.rows.len()
     }
 
-    /// Whether the event takes the place of rows that the receiver has. After its first part, that lacks some which it is to keep.
-    pub(super) fn replaces_answers(&self) -> bool {
-        let member = |name| self.head.get(name).map(|value| value.get());
-        let has_names = |name| member(name).is_some_and(|list| list != "[]");
-        member("queries").is_some() && member("previous") != Some("null") || has_names("added") && has_names("removed")
-    }
-
-    /// The rows of the part that begins at a row, and has at most `limit` bytes.
-    pub(super) fn next(&self, first: usize, limit: usize, cursor: PartCursor) -> Result<Range<usize>> {
+    /// The rows of the part that begins at a row, and has at most `limit` bytes. A larger row goes alone, as the receiver may take it.
+    pub(super) fn next(&self, first: usize, limit: usize, cursor: PartCursor) -> Range<usize> {
         let members = self.members(first).map(|(name, value)| name.len() + value.get().len() + 4);
         let mut size = members.sum::<usize>() + PART_BYTES + 2 * (cursor.base.len() + cursor.event.len());
         let mut last_query = None;
@@ -91,11 +84,7 @@ impl<'a> Parts<'a> {
             size <= limit
         };
         let count = self.rows.iter().skip(first).take_while(fits).count();
-        ensure!(
-            count > 0,
-            "an event cannot be divided into POSTs of {limit} bytes, as its head or one of its rows is too large"
-        );
-        Ok(first..first + count)
+        first..(first + count.max(1)).min(self.rows.len())
     }
 
     /// The body of a part.
@@ -143,7 +132,7 @@ mod tests {
         for limit in (350..3000).step_by(37) {
             let (mut at, mut seen) = (PartCursor { base: "7-c", event: "9-c", rows: 0 }, Vec::new());
             while at.rows < parts.rows() {
-                let (previous, range) = (at.to_string(), parts.next(at.rows, limit, at).unwrap());
+                let (previous, range) = (at.to_string(), parts.next(at.rows, limit, at));
                 at.rows = range.end;
                 let text = parts.render(range.clone(), Some(&previous), &at.to_string()).unwrap();
                 let part: Value = serde_json::from_str(&text).unwrap();

@@ -4,7 +4,7 @@
 //! Each statement that writes an answer's table records its rows, which keeps that true. Where it may not be true to begin
 //! with, [`catch_up`] first records the difference. The times for which it may lack changes are its [gaps](super::gaps).
 
-use std::rc::Rc;
+use std::{collections::BTreeSet, rc::Rc};
 
 use anyhow::Result;
 use cutwater_client::event::Sign;
@@ -12,6 +12,7 @@ use cutwater_client::event::Sign;
 use super::{
     SINKS, TABLES,
     connection::{Connection, EQUALS},
+    gaps::Gaps,
     table::Table,
 };
 
@@ -88,7 +89,11 @@ pub(super) fn catch_up(
         "INSERT INTO {changes} ({COLUMNS}) SELECT $1, $2, $3, $4, \"row\" FROM {LACKING}
             WHERE is_present {EQUALS} $5 AND query {EQUALS} $6"
     );
-    for list in connection.query(&format!("SELECT DISTINCT is_present, query FROM {LACKING} ORDER BY 1, 2"), &[])? {
+    let lists = connection.query(&format!("SELECT DISTINCT is_present, query FROM {LACKING} ORDER BY 1, 2"), &[])?;
+    let mut departed = BTreeSet::from_iter(lists.iter().map(|list| list[1].clone()));
+    tables.iter().for_each(|(query, _)| _ = departed.remove(query));
+    Gaps::of_departed(departed.into_iter()).record(connection, name, stamp)?;
+    for list in lists {
         let (is_present, query) = (&list[0], &list[1]);
         let sign = if is_present == "t" { Sign::Insert } else { Sign::Delete };
         connection.query(&append, &[&stamp.cut, &stamp.time, query, sign.name(), is_present, query])?;

@@ -18,46 +18,68 @@ use crate::Setback;
 
 const ROW: &str = r#"{"gap in the record": true}"#;
 
-/// What the sink's row said of the last event, if that was for the same table of changes.
+/// What the sink's row said of earlier events.
+pub(super) struct Earlier {
+    /// The time of the first.
+    pub(super) began: Option<String>,
+    /// The last, if that was for the same table of changes.
+    pub(super) last: Option<LastEvent>,
+}
+
 pub(super) struct LastEvent {
     pub(super) time: String,
     pub(super) had_tenants_behind: bool,
 }
 
 /// The rows that an event adds for its gaps.
-#[derive(Default)]
 pub(super) struct Gaps {
-    /// The time of the last event. Without it, they begin at the table's last entry.
+    /// See [`Earlier::began`].
+    began: Option<String>,
+    all: Vec<Gap>,
+}
+
+/// That of one query.
+struct Gap {
+    query: String,
+    /// The time of the last event, if that was recorded and had the query.
     since: Option<String>,
-    /// By query: whether one begins, and whether one ends.
-    bounds: Vec<(String, bool, bool)>,
-    /// The queries that the last event lacked. Each one's gap begins at its own last entry, or else at the table's first.
-    added: BTreeSet<String>,
+    /// Whether it was not open before the event, and whether it is not after it.
+    begins: bool,
+    ends: bool,
 }
 
 impl Gaps {
     /// For an event that leads from some queries to others.
     pub(super) fn of(
         event: &Event,
-        last: Option<LastEvent>,
+        Earlier { began, last }: Earlier,
         before: &BTreeSet<String>,
         after: &BTreeSet<String>,
     ) -> Gaps {
         let skips = event.merged || event.kind == EventKind::Snapshot || last.is_none();
         let (was_open, is_open) =
             (last.as_ref().is_some_and(|it| it.had_tenants_behind), !event.cut_info.behind.is_empty());
-        let bounds = |query: &String| {
+        let gap = |query: &String| {
             let (was_open, is_open) = (was_open && before.contains(query), is_open && after.contains(query));
             let has_gap = skips || was_open || is_open || !before.contains(query);
-            (has_gap && !(was_open && is_open)).then(|| (query.clone(), !was_open, !is_open))
+            let since = last.as_ref().filter(|_| before.contains(query)).map(|it| it.time.clone());
+            (has_gap && !(was_open && is_open)).then(|| Gap {
+                query: query.clone(),
+                since,
+                begins: !was_open,
+                ends: !is_open,
+            })
         };
-        let bounds = before.union(after).filter_map(bounds).collect();
-        let added = if last.is_some() { after - before } else { BTreeSet::new() };
-        Gaps { since: last.map(|it| it.time), bounds, added }
+        Gaps { all: before.union(after).filter_map(gap).collect(), began }
+    }
+
+    /// For queries that have left the subscription at some time that was not recorded.
+    pub(super) fn of_departed(queries: impl Iterator<Item = String>) -> Gaps {
+        Gaps { began: None, all: queries.map(|query| Gap { query, since: None, begins: true, ends: true }).collect() }
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.bounds.is_empty()
+        self.all.is_empty()
     }
 
     /// Appends them to the table `name`. One of the user's own may take only inserts and deletes, which must not stop the sink.
@@ -81,22 +103,11 @@ impl Gaps {
 
     fn append(&self, connection: &mut Connection, name: &str, stamp: &Stamp) -> Result<()> {
         let changes = connection.qualified(name)?;
-        let since = match &self.since {
-            Some(since) => Some(since.clone()),
-            None => {
-                let sql = format!(
-                    "SELECT {} FROM {changes} WHERE $1::pg_catalog.jsonb OPERATOR(pg_catalog.?) query::pg_catalog.text",
-                    as_text("pg_catalog.max(time)")
-                );
-                let queries = serde_json::to_string(&Vec::from_iter(self.bounds.iter().map(|(query, ..)| query)))?;
-                Some(connection.query(&sql, &[&queries])?.concat().concat()).filter(|time| !time.is_empty())
-            }
-        };
-        let of_added = self.starts_of_added(connection, &changes)?;
+        let (last_entries, earliest) = self.starts(connection, &changes)?;
         let sql = format!("INSERT INTO {changes} ({COLUMNS}) VALUES ($1, $2, $3, $4, $5)");
-        for (query, begins, ends) in &self.bounds {
-            let since = if self.added.contains(query) { of_added.get(query) } else { since.as_ref() };
-            // The time before the first entries is no gap.
+        for Gap { query, since, begins, ends } in &self.all {
+            let since = since.as_ref().or(last_entries.get(query)).or(earliest.as_ref());
+            // Nothing has been recorded before the sink's first event, and its row says when that was.
             if since.is_none() && *ends {
                 continue;
             }
@@ -110,17 +121,18 @@ impl Gaps {
         Ok(())
     }
 
-    /// When the gap of each added query begins. None does in an empty table.
-    fn starts_of_added(&self, connection: &mut Connection, changes: &str) -> Result<BTreeMap<&String, String>> {
-        if self.added.is_empty() {
-            return Ok(BTreeMap::new());
+    /// Where a gap begins that does not at the last event: at its query's last entry. Without one, that is at the sink's first
+    /// event, if it has had any, or at the table's first entry if that is earlier.
+    fn starts(&self, connection: &mut Connection, changes: &str) -> Result<(BTreeMap<String, String>, Option<String>)> {
+        if self.all.iter().all(|gap| gap.since.is_some()) {
+            return Ok(Default::default());
         }
-        let (last, first) = (as_text("pg_catalog.max(time)"), as_text("pg_catalog.min(pg_catalog.min(time)) OVER ()"));
+        let last = as_text("pg_catalog.max(time)");
+        let first = as_text("LEAST(pg_catalog.min(pg_catalog.min(time)) OVER (), $1)");
         let sql = format!("SELECT query::pg_catalog.text, {last}, {first} FROM {changes} GROUP BY query");
-        let rows = connection.query(&sql, &[])?;
-        let lasts = BTreeMap::from_iter(rows.iter().map(|row| (&row[0], &row[1])));
-        let start = |query| lasts.get(query).copied().or(rows.first().map(|row| &row[2]));
-        Ok(self.added.iter().filter_map(|query| Some((query, start(query)?.clone()))).collect())
+        let rows = connection.query(&sql, &[self.began.as_deref().unwrap_or("infinity")])?;
+        let earliest = self.began.as_ref().map(|began| rows.first().map_or(began, |row| &row[2]).clone());
+        Ok((rows.into_iter().map(|row| (row[0].clone(), row[1].clone())).collect(), earliest))
     }
 }
 

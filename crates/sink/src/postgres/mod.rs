@@ -25,11 +25,11 @@ use cutwater_libpq::Conninfo;
 use self::{
     audit::Suspects,
     connection::{Connection, EQUALS, storable},
-    gaps::LastEvent,
+    gaps::{Earlier, LastEvent},
     table::Table,
     transaction::Transaction,
 };
-use crate::{Checkpoint, LeaseCheck, Options, Setback, Target};
+use crate::{Checkpoint, Lease, Options, Setback, Target};
 
 const SINKS: &str = "cutwater_sinks";
 const TABLES: &str = "cutwater_sink_tables";
@@ -37,8 +37,9 @@ const SINKS_COLUMNS: &str = "subscription pg_catalog.text PRIMARY KEY, tenant pg
     cursor pg_catalog.text NOT NULL, unchanged_since pg_catalog.text NOT NULL, cut bigint NOT NULL,
     time pg_catalog.timestamptz NOT NULL, positions pg_catalog.jsonb NOT NULL, lease bigint NOT NULL,
     stale pg_catalog.jsonb NOT NULL, behind pg_catalog.jsonb NOT NULL";
-/// Where the last event was recorded: in which table of changes, if any, and the number of that table's file.
-const RECORD_COLUMNS: [&str; 2] = ["changes pg_catalog.text", "changes_file pg_catalog.oid"];
+/// Where the last event was recorded: in which table of changes, if any, and the number of that table's file. And the time of the first.
+const RECORD_COLUMNS: [&str; 3] =
+    ["changes pg_catalog.text", "changes_file pg_catalog.oid", "began pg_catalog.timestamptz"];
 const TABLES_COLUMNS: &str = "name pg_catalog.text PRIMARY KEY, subscription pg_catalog.text NOT NULL,
     query pg_catalog.text NOT NULL, columns pg_catalog.jsonb NOT NULL";
 const CHANGES_COLUMNS: &str = "id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, cut bigint NOT NULL,
@@ -147,7 +148,7 @@ impl<'a> Database<'a> {
     /// Makes a session the one that writes, and gives the tables. No step before this may wait for an earlier sink's locks.
     fn take_over(&self, connection: &mut Connection) -> Result<BTreeMap<String, Rc<Table>>> {
         self.fence(connection)?;
-        if !has_record_columns(connection)? {
+        if !has_column(connection, "began")? || !has_column(connection, "changes_file")? {
             add_record_columns(connection)?;
         }
         self.tables(connection)
@@ -196,7 +197,7 @@ impl<'a> Database<'a> {
         }
         if let Some(name) = &self.layout.changes
             && fitness::unlogged(connection, &connection.qualified(name)?)?.is_some()
-            && has_record_columns(connection)?
+            && has_column(connection, "changes_file")?
         {
             connection.query(&format!("UPDATE {sinks} s SET changes_file = NULL WHERE {own}"), &key)?;
         }
@@ -253,9 +254,9 @@ impl<'a> Database<'a> {
         Ok(())
     }
 
-    /// The compare-and-set. Gives whether the last event was recorded in the table of changes as that is now, and that event
-    /// if it was recorded in one of this name.
-    fn move_cursor(&self, connection: &mut Connection, event: &Event) -> Result<(bool, Option<LastEvent>)> {
+    /// The compare-and-set. Gives whether the last event was recorded in the table of changes as that is now, and
+    /// what the row has said of earlier events.
+    fn move_cursor(&self, connection: &mut Connection, event: &Event) -> Result<(bool, Earlier)> {
         let sinks = connection.qualified(SINKS)?;
         // A table gets a new file when it is made, truncated or logged again. A partitioned one has none, so the
         // newest of its partitions' stands for it. That is still there after one is added, or an old one dropped.
@@ -266,20 +267,20 @@ impl<'a> Database<'a> {
             "COALESCE(pg_catalog.pg_relation_filenode({changes}), ({parts} ORDER BY 1 DESC NULLS LAST LIMIT 1),
                 {changes}::pg_catalog.oid, 0)"
         );
-        let time = gaps::as_text("e.time");
+        let [time, began] = ["e.time", "COALESCE(e.began, e.time)"].map(gaps::as_text);
         let sql = format!(
             "WITH earlier AS (SELECT * FROM {sinks} WHERE subscription {EQUALS} $1), moved AS (
                 INSERT INTO {sinks} AS s (subscription, tenant, cursor, unchanged_since, cut, time, positions, lease, stale,
-                    behind, changes, changes_file)
-                SELECT $1, $2, $3, $3, $4, $5, $6, $7, $10, $11, $12, {file}
+                    behind, changes, changes_file, began)
+                SELECT $1, $2, $3, $3, $4, $5, $6, $7, $10, $11, $12, {file}, $5
                 WHERE $9 {EQUALS} '' OR EXISTS (TABLE earlier)
                 ON CONFLICT (subscription) DO UPDATE
                 SET tenant = $2, cursor = $3, unchanged_since = CASE WHEN $8 THEN s.unchanged_since ELSE $3 END,
                 cut = $4, time = $5, positions = $6, lease = $7, stale = $10, behind = $11,
-                changes = $12, changes_file = excluded.changes_file
+                changes = $12, changes_file = excluded.changes_file, began = COALESCE(s.began, s.time)
                 WHERE s.cursor {EQUALS} $9 RETURNING changes_file)
             SELECT moved.changes_file {EQUALS} e.changes_file OR e.changes_file {EQUALS} ANY ({parts}),
-                e.changes {EQUALS} $12, {time}, e.behind {EQUALS} '{{}}'
+                e.changes {EQUALS} $12, {time}, e.behind {EQUALS} '{{}}', {began}
             FROM moved LEFT JOIN earlier e ON true"
         );
         let changes = self.layout.changes.as_deref();
@@ -304,13 +305,14 @@ impl<'a> Database<'a> {
         ];
         let row = connection.query(&sql, &values)?.pop().ok_or_else(Setback::elsewhere)?;
         let last = (row[1] == "t").then(|| LastEvent { time: row[2].clone(), had_tenants_behind: row[3] != "t" });
-        Ok((row[0] == "t", last))
+        Ok((row[0] == "t", Earlier { last, began: Some(row[4].clone()).filter(|time| !time.is_empty()) }))
     }
 }
 
-fn has_record_columns(connection: &mut Connection) -> Result<bool> {
-    let sql = "SELECT FROM pg_attribute WHERE attrelid = $1::regclass AND attname = 'changes_file'";
-    Ok(!connection.inspect(sql, &[&connection.qualified(SINKS)?])?.is_empty())
+/// Whether [`SINKS`] has it.
+fn has_column(connection: &mut Connection, name: &str) -> Result<bool> {
+    let sql = "SELECT FROM pg_attribute WHERE attrelid = $1::regclass AND attname = $2";
+    Ok(!connection.inspect(sql, &[&connection.qualified(SINKS)?, name])?.is_empty())
 }
 
 /// Readers and other subscriptions' sinks queue behind this while it waits for its lock, so it waits only briefly.
@@ -339,7 +341,7 @@ impl Target for Database<'_> {
         self.read_checkpoint().map_err(|error| self.retry_if_missing(error))
     }
 
-    fn apply(&mut self, kind: EventKind, cursor: &str, data: &mut dyn Read, _: LeaseCheck) -> Result<()> {
+    fn apply(&mut self, kind: EventKind, cursor: &str, data: &mut dyn Read, _: &Lease) -> Result<()> {
         self.write_event(kind, cursor, data).map_err(|error| self.retry_if_missing(error))
     }
 }

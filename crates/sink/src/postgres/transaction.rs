@@ -73,14 +73,14 @@ impl<'a> Transaction<'a> {
             true => Audit::begin(&mut connection, &Vec::from_iter(tables.values()), &suspects.borrow())?,
             false => None,
         };
-        let (is_recorded, last) = database.move_cursor(&mut connection, &event)?;
+        let (is_recorded, earlier) = database.move_cursor(&mut connection, &event)?;
         // The tables that a snapshot replaces may have been tampered with.
         let is_recorded = is_recorded && event.kind != EventKind::Snapshot;
         let stamp = Stamp { cut: event.cut_info.cut.to_string(), time: event.cut_info.time.clone() };
         let with_table = |query: &String| Ok((query.clone(), table_for(database, &connection, query, &event)?.into()));
         let added = added.iter().map(with_table).collect::<Result<Vec<_>>>()?;
         tables.extend(added.clone());
-        let (gaps, staging) = (Gaps::of(&event, last, &before, &queries(&tables)), Staging::default());
+        let (gaps, staging) = (Gaps::of(&event, earlier, &before, &queries(&tables)), Staging::default());
         Ok(Transaction {
             database,
             connection,

@@ -76,7 +76,10 @@ impl Rows {
         let source = &network.sources[id.0];
         let Some(index) = source.relation_named(relation).filter(|_| !source.is_removed) else {
             let hint = suggest(relation, source.schema().map(|(_, relation)| &*relation.name));
-            return Err(Refusal::new(ErrorCode::UnknownRelation, format!("`{name}` has no relation `{relation}`: {hint}")));
+            return Err(Refusal::new(
+                ErrorCode::UnknownRelation,
+                format!("`{name}` has no relation `{relation}`: {hint}"),
+            ));
         };
         let mut scope =
             decode::scope_of_url(source, index, query).map_err(|why| Refusal::new(ErrorCode::BadRequest, why))?;

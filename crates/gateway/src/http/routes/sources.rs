@@ -26,8 +26,8 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::{
-    own_facts,
     judging::{is_latest, judged},
+    own_facts,
     revisions::latest_catalog,
     status::describe_relations,
 };
@@ -409,7 +409,9 @@ pub(super) fn source_for(network: &Network, subject: &Subject, name: &str) -> Re
         Subject::Source(own) if **own == *name => network
             .source_named(name)
             .ok_or_else(|| Refusal::new(ErrorCode::UnknownSource, format!("there is no source `{name}`"))),
-        _ => Err(Refusal::new(ErrorCode::Forbidden, format!("this needs a token for `source:{name}`, not `{subject}`"))),
+        _ => {
+            Err(Refusal::new(ErrorCode::Forbidden, format!("this needs a token for `source:{name}`, not `{subject}`")))
+        }
     }
 }
 

@@ -54,7 +54,13 @@ pub(in crate::http::routes) async fn acknowledge_subscription(
     OwnerWithBody(owner, body): OwnerWithBody,
 ) -> Result<StatusCode, HttpError> {
     let name = key(&owner, &name?.0)?;
-    let SubscriptionAck { cursor, unchanged_since, lease } = parse(&body)?;
+    let SubscriptionAck { cursor, unchanged_since, lease, next_series } = parse(&body)?;
+    if next_series {
+        let lease = lease.filter(|_| cursor.is_none() && unchanged_since.is_none());
+        let lease = lease.ok_or_else(|| Refusal::new(ErrorCode::BadBody, "give `next_series` with only a `lease`"))?;
+        app.role.execute(Request::ChangeSubscription(name, Action::BeginSeries(lease))).await?;
+        return Ok(StatusCode::NO_CONTENT);
+    }
     let id: String = match cursor {
         None if lease.is_some() && unchanged_since.is_none() => {
             renew(&app, &name, lease).await?;

@@ -395,6 +395,7 @@ fn describe(app: &AppState, tip: &Tip, summary: Summary) -> SubscriptionState {
             .map(|[sent, _]| sent.to_string())
             .or_else(|| summary.acked.map(|acked| cursor((acked.cursor.0, acked.unchanged_since), acked.behind[0]))),
         resnapshot: summary.snapshot_order.is_some(),
+        series: summary.series,
         lag_ms: lag(&summary).as_millis() as u64,
         lease: summary.lease.filter(|_| summary.is_leased),
         tenant: Some(summary.name.0).filter(|tenant| tenant != Shard::OPERATOR),
