@@ -240,6 +240,39 @@ def test_a_query_with_parameters_is_read_in_pages(page, demo):
     expect(page.locator("#answer tbody tr").first.locator("td")).to_have_text(["007", "200"])
 
 
+@pytest.mark.bug(1038)
+def test_no_rows_are_shown_under_other_arguments_than_their_own(page, demo):
+    rules = ".param who: symbol, most: number .decl q(s: symbol, n: number) .output q q(who, n) :- n = range(0, most)."
+    demo.client("tenant:reader").add_query("numbers", rules)
+    page.goto(f"{demo.gateways[0]}/console/#token={demo.token('tenant:reader')}")
+    who, most = (page.get_by_label(name, exact=True) for name in ("who", "most"))
+    read, rows = page.get_by_role("button", name="Read", exact=True), page.locator("#answer tbody tr")
+    who.fill("ann")
+    most.fill("201")
+    read.click()
+    expect(rows).to_have_count(200)
+
+    who.fill("bob")
+    assert rows.count() == 0 and page.get_by_role("button", name="Next page").is_hidden()
+    held = []
+    page.route("**/read", lambda route: held.append(route))
+    with page.expect_request("**/read"):
+        read.click()
+    expect(page.locator("#answer-note")).to_have_text("Waiting for the answer…")
+    who.fill("eve")
+    with page.expect_response("**/read"):
+        held.pop().continue_()
+    page.unroute("**/read")
+    expect(page.locator("#answer-note")).to_contain_text("press Read")
+    assert rows.count() == 0, "the reply for bob has come under eve"
+
+    read.click()
+    expect(rows.first.locator("td")).to_have_text(["eve", "0"])
+    most.fill("")
+    page.get_by_role("button", name="n", exact=True).click()
+    assert rows.count() == 0
+
+
 def test_a_number_stays_on_one_line_beside_a_long_symbol(page, demo):
     page.goto(f"{demo.gateways[0]}/console/#token={demo.token('tenant:acme')}")
     expect(page.get_by_label("Name", exact=True)).to_have_value("alarms")

@@ -201,7 +201,7 @@ pub enum StepKind {
     },
     /// The explanation is cut off here. To go on, ask at the same cursor with its `relation`, `row`, `program` and `absent`.
     Truncated {
-        /// Whether the question is why it is not there. If not, it holds.
+        /// Whether the question is why no such row is there, or no other: some may be. If not, it holds.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         absent: bool,
     },

@@ -136,7 +136,7 @@ function describe(node) {
     case "outranked":
       return [claim(atom(node.row)), note("outranked by ", drawValues([node.value].flat())), ...(node.text ? [rule(node.text)] : [])];
     case "truncated":
-      return [node.absent ? none("no ") : claim(atom(node.row))];
+      return [node.absent ? none("wanted ") : claim(atom(node.row))];
     case "aggregate": {
       const rows = node.rows ?? [];
       const some = rows.slice(0, MAX_AGGREGATED_ROWS).flatMap((row, i) => [i ? ", " : "over ", ...atom(row)]);

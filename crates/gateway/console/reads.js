@@ -8,13 +8,28 @@ import { noteStale } from "./freshness.js";
 import { PAGE_ROWS, drawHead, drawPage, drawPager, showCount } from "./table.js";
 import { drawField, valueOf } from "./values.js";
 
+const INVITATION = "Give its arguments, and press Read.";
+
 export function offerReads({ name, columns, parameters }) {
-  const signal = clearAnswer(`${name}, read on request`, "Give its arguments, and press Read.");
+  const signal = clearAnswer(`${name}, read on request`, INVITATION);
   const form = find("#arguments");
   const fields = parameters.map((it) => drawField(it, it.type === "number" ? { required: "" } : {}));
-  const order = drawHead(columns, () => form.requestSubmit());
   const open = (row) => showRow(row, "The rows of a query with parameters cannot be explained.");
   let latest;
+
+  /** No rows stay under fields or an order that they are not of. A reply that is on its way is dropped. */
+  const clear = (note) => {
+    latest = undefined;
+    drawPage([]);
+    drawPager(note);
+    find("#answer-cut").textContent = "";
+    say("#answer-problem", "");
+    noteStale({});
+  };
+  const order = drawHead(columns, () => {
+    clear(INVITATION);
+    form.requestSubmit();
+  });
 
   /** `pages` has the token of each page up to this one, but for the first. */
   const show = async (asked, pages) => {
@@ -33,13 +48,14 @@ export function offerReads({ name, columns, parameters }) {
       noteStale(found);
     } catch (error) {
       if (signal.aborted || latest !== pages) return;
-      drawPage([]);
-      drawPager("");
+      clear("");
       say("#answer-problem", error.message);
     }
   };
+  form.oninput = () => clear(INVITATION);
   form.onsubmit = (event) => {
     event.preventDefault();
+    clear("Waiting for the answer…");
     const args = Object.fromEntries(fields.map((field) => [field.name, valueOf(field)]));
     show({ args, order: columns.length ? [(order.isDescending ? "-" : "") + columns[order.column].name] : [] }, []);
   };

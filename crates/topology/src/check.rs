@@ -23,8 +23,13 @@ use crate::{
 };
 
 impl Network {
-    /// Checks a definition, and gives all its errors at once.
+    /// Checks a definition that may have been stored, and gives all its errors at once.
     pub fn check(definition: &Definition) -> Result<Network, Diagnostics> {
+        Network::check_as(definition, false)
+    }
+
+    /// An `explain` that was accepted once, and shows others' rows, is refused in a new network and has no effect in a stored one.
+    pub(crate) fn check_as(definition: &Definition, is_new: bool) -> Result<Network, Diagnostics> {
         let file = definition.network_file();
         let mut report = Errors::new(&file);
         let Manifest { sources, programs, views: view_entries, quotas } = Manifest::parse(&file.text, &mut report);
@@ -68,12 +73,18 @@ impl Network {
                 }
             });
         let definition = Arc::new(definition.clone());
-        let network = Network { quotas, definition, ..assemble(sources.collect(), programs.collect(), views, &order) }
-            .with_tenant_columns();
+        let mut network =
+            Network { quotas, definition, ..assemble(sources.collect(), programs.collect(), views, &order) }
+                .with_tenant_columns();
         let mut report = Errors::new(&file);
         for name in view_entries.iter().filter(|entry| entry.explain).map(|entry| &entry.name) {
-            if let Err(Leak { reason, help }) = network.check_explained(name.get_ref()) {
-                report.error(name.span(), format!("`{name}` cannot have `explain = true`: {reason}"), help);
+            let id = network.view_named(name.get_ref()).expect("a view of the network");
+            match network.check_explained(name.get_ref()).map(|()| network.check_owners(&network.views[&id])) {
+                Ok(Ok(())) => {}
+                Ok(Err(_)) if !is_new => network.views.get_mut(&id).expect("a listed view").is_explained = false,
+                Ok(Err(Leak { reason, help })) | Err(Leak { reason, help }) => {
+                    report.error(name.span(), format!("`{name}` cannot have `explain = true`: {reason}"), help);
+                }
             }
         }
         report.finish().map(|()| network)

@@ -179,7 +179,7 @@ impl Network {
 
     /// Checks a definition that is new, and so has to be [admitted](Definition::admit) too.
     pub fn check_new(definition: &Definition) -> Result<Network, Diagnostics> {
-        definition.admit().and_then(|()| Network::check(definition))
+        definition.admit().and_then(|()| Network::check_as(definition, true))
     }
 
     /// Reads such a definition, and checks it.

@@ -2,7 +2,8 @@
 //!
 //! An examiner gives a tenant's programs only the rows that have its name in each input's tenant column, and the inputs that have no
 //! such column whole. So an explanation is a function of those rows alone. This checks that they are enough for it to be true, and
-//! that the tenant may read them: a source's relation without a tenant column must be in a public view.
+//! that the tenant may read them: a source's relation without a tenant column must be in a public view, and one that views
+//! give to tenants must be read by the column of one of those.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -100,6 +101,32 @@ impl Network {
         Ok(())
     }
 
+    /// Refuses a view behind which a tenant would see rows that the views give only to others.
+    pub(crate) fn check_owners(&self, view: &View) -> Result<(), Leak> {
+        for (output, read) in self.upstream([view]).reads {
+            let Some(column) = read.and_then(|read| self.other_owner(output, read)) else { continue };
+            let (source, Relation { name, columns, .. }) = self.relation_of(output).expect("a source's relation");
+            let (owner, reader) = (&columns[column].name, &columns[read.expect("it has an owner")].name);
+            return Err(Leak {
+                reason: format!(
+                    "`{source}.{name}` is not kept apart by its column `{owner}` on the way here, as its view is"
+                ),
+                help: format!(
+                    "if the tenant in `{reader}` may see the whole row too, add a view of it with `tenant_column = \"{reader}\"`"
+                ),
+            });
+        }
+        Ok(())
+    }
+
+    /// The column by which views give a source's relation to tenants, if none shows its rows to those in the column `read`.
+    pub(crate) fn other_owner(&self, output: Output, read: usize) -> Option<usize> {
+        let views = self.views.values().filter(|view| view.from.contains(&output));
+        let columns = Vec::from_iter(views.filter_map(View::tenant_column));
+        let is_shown = columns.contains(&read) || self.is_public(output);
+        columns.first().copied().filter(|_| matches!(output.publisher, Publisher::Source(_)) && !is_shown)
+    }
+
     /// Whether some view shows every tenant all of a relation.
     pub(crate) fn is_public(&self, output: Output) -> bool {
         let is_whole =
@@ -145,6 +172,22 @@ mod tests {
         assert_eq!(check("o(t, n) :- i(t, x), !j(t, x), n = count : { k(t, _) }.", ""), Ok(vec![]));
         assert_eq!(check("o(t, x) :- i(t, low), c(x), low <= x.", PUBLIC), Ok(vec![]));
         assert_eq!(check(".decl port(p: number) port(22). o(t, p) :- i(t, low), port(p), low <= p.", ""), Ok(vec![]));
+    }
+
+    #[test]
+    fn no_row_is_explained_to_one_tenant_that_the_views_give_only_to_another() {
+        let schema = ".decl e(owner: symbol, peer: symbol)";
+        let rules = format!("{schema} .input e .decl o(t: symbol) .output o o(t) :- e(_, t).");
+        let text = "sources.s.schema = 's.dl'
+            programs.p = { rules = 'p.dl', inputs = ['s.*'] }
+            views.v = { from = 'p.o', tenant_column = 't', explain = true }
+            views.owned = { from = 's.e', tenant_column = 'owner' }";
+        for (more, is_open) in [("", false), ("\nviews.peered = { from = 's.e', tenant_column = 'peer' }", true)] {
+            let definition = Definition::new(&format!("{text}{more}"), [("s.dl", schema), ("p.dl", &rules)]);
+            assert_eq!(Network::check_new(&definition).is_ok(), is_open);
+            let stored = Network::check(&definition).unwrap();
+            assert_eq!(stored.views[&stored.view_named("v").unwrap()].is_explained, is_open);
+        }
     }
 
     #[test]

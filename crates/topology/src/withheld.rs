@@ -5,7 +5,7 @@
 
 use cutwater_plan::clock;
 
-use crate::{Audience, Network, Publisher, View};
+use crate::{Audience, Network, Output, Publisher, View};
 
 impl Network {
     /// Whether a tenant may still read what a view of an earlier network showed it.
@@ -17,13 +17,13 @@ impl Network {
     /// Whether a tenant may still see what lay behind a view of the network `then`.
     pub fn still_explains(&self, then: &Network, earlier: &View) -> bool {
         let is_explained = |view: &View| view.is_explained && view.audience == earlier.audience;
-        let is_all_public = || {
-            let whole = then.upstream([earlier]).reads.into_iter().filter(|(_, tenant_column)| tenant_column.is_none());
-            let mut facts = whole.map(|(output, _)| output).filter(|it| matches!(it.publisher, Publisher::Source(_)));
-            facts.all(|output| self.is_public(output))
+        let is_open = |(output, tenant_column): (Output, _)| match tenant_column {
+            Some(column) => self.other_owner(output, column).is_none(),
+            None => !matches!(output.publisher, Publisher::Source(_)) || self.is_public(output),
         };
+        let is_all_open = || then.upstream([earlier]).reads.into_iter().all(is_open);
         earlier.is_explained
-            && (std::ptr::eq(self, then) || self.successor_of(earlier).is_some_and(is_explained) && is_all_public())
+            && (std::ptr::eq(self, then) || self.successor_of(earlier).is_some_and(is_explained) && is_all_open())
     }
 
     fn successor_of(&self, earlier: &View) -> Option<&View> {

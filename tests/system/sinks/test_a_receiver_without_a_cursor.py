@@ -37,6 +37,13 @@ def cluster():
         yield cluster
 
 
+@pytest.fixture
+def lasting():
+    """Its retention outlasts the test, so no replay has a snapshot."""
+    with Cluster(FILES) as cluster:
+        yield cluster
+
+
 def write_later(cluster):
     cluster.write("s", delete={"e": [["vm-1", 22]]}, insert={"e": [["vm-0", 22]]})
     await_floor(cluster)
@@ -77,3 +84,22 @@ def test_one_that_keeps_a_cursor_still_gets_the_merged_diff(cluster):
 
     assert wait_for(lambda: "vm-2" in str(receiver.events)), sink.said()
     assert receiver.events[1].get("merged") and {it["event"] for it in receiver.events[1:]} == {"diff"}
+
+
+def test_a_diff_that_a_standby_repeats_has_the_same_id(lasting):
+    cluster = lasting
+    subscribe(cluster, {"alarms": ALARMS})
+    mirror = Mirror()
+    sink = start_sink(cluster, mirror, "--lease", "20s")
+    eventually(lambda: state(cluster)["acked"])
+    cluster.write("s", insert={"e": [["vm-1", 22]]})
+    eventually(lambda: mirror.is_down)
+    sink.signal(signal.SIGKILL)
+    cluster.ok("operator", "DELETE", f"/v1/subscriptions/s/leases/{state(cluster)['lease']}")
+    mirror.rows.remove("vm-1")
+    mirror.is_down = False
+
+    start_sink(cluster, mirror)
+    cluster.write("s", insert={"e": [["vm-2", 22]]})
+
+    assert wait_for(lambda: "vm-2" in mirror.rows) and "vm-1" not in mirror.rows

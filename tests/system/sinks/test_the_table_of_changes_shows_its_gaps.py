@@ -132,3 +132,19 @@ def test_a_table_that_takes_only_inserts_and_deletes_goes_on_working(cluster, po
     sink = start_sink(cluster, postgres, *CHANGES)
     await_rows(sink, postgres, [("insert",)] * 2, "SELECT change FROM changes")
     assert "takes no `gap`" in sink.said()
+
+
+@pytest.mark.bug(1029)
+def test_the_table_does_not_know_the_time_before_its_sink_began_or_while_that_runs_without_it(cluster, postgres):
+    before = write(cluster, insert=[["hole", 22]])
+    write(cluster, delete=[["hole", 22]])
+    sink = start_sink(cluster, postgres, *CHANGES)
+    await_rows(sink, postgres, [])
+    quiet = write(cluster)
+    await_time(sink, postgres, write(cluster, insert=[["a", 1]]))
+    assert has_gap(postgres, before) and at(postgres, quiet) == []
+
+    stop(sink)
+    sink = start_sink(cluster, postgres)
+    await_time(sink, postgres, during := write(cluster, insert=[["hole", 22]]))
+    assert has_gap(postgres, during)

@@ -160,12 +160,10 @@ impl Drawing<'_> {
     fn branch(&mut self, index: usize, lead: &str, indent: &str) -> io::Result<()> {
         let Drawing { out, nodes, horizon, is_drawn, later } = self;
         let (node, premises) = (&nodes[index], nodes[index].kind.premises());
-        let no = match node.kind {
-            StepKind::Absent { .. } => "no ",
-            StepKind::NoOther { .. } => "no other ",
-            _ => "",
+        let atom = match node.kind {
+            StepKind::Rule { .. } | StepKind::View { .. } => format!("{}({})", name(node), values(&node.row)),
+            _ => claim(node, horizon),
         };
-        let atom = format!("{no}{}({})", name(node), values(&node.row));
         write!(out, "{NOTE}{lead}{NOTE:#}")?;
         if !premises.is_empty() && is_drawn[index] {
             return writeln!(out, "{atom}  {NOTE}as above{NOTE:#}");
@@ -235,7 +233,7 @@ fn claim(node: &Step, horizon: &str) -> String {
             format!("{CAUSE}outranked by {}{CAUSE:#}  {NOTE}in {of}{NOTE:#}", show_value(value))
         }
         StepKind::Truncated { absent } => {
-            format!("{}{atom}  {MARK}cut off here{MARK:#}", if *absent { "no such " } else { "" })
+            format!("{}{atom}  {MARK}cut off here{MARK:#}", if *absent { "wanted " } else { "" })
         }
     }
 }

@@ -52,7 +52,7 @@ pub(super) async fn attach(cluster: &Cluster, nodes: &mut [Node]) {
     {
         let scan = scans.entry(source).or_insert_with(|| Scan::new(source, cluster.at.positions[source.0]));
         let key = key_of(&cluster.network.sources[source.0], relation, Row::from_bytes(&row));
-        let sought = Sought { node, row, deleted_at, writer: None };
+        let sought = Sought { node, row, deleted_at, writer: None, was_inserted: false };
         scan.wanted.entry(relation).or_default().entry(key).or_default().push(sought);
     }
     let mut writers = Writers::new();
@@ -79,7 +79,7 @@ pub(super) async fn attach(cluster: &Cluster, nodes: &mut [Node]) {
     }
 }
 
-/// What a delete or an insert has in common with the row that it takes away.
+/// What a change has in common with any row that it may take away.
 fn key_of(source: &Source, relation: usize, row: Row) -> Vec<u8> {
     let Some(key) = source.keys.get(&relation) else { return row.as_bytes().to_vec() };
     Row::encode(row.values().enumerate().filter(|(column, _)| key.contains(column)).map(|(_, value)| value))
@@ -92,6 +92,8 @@ struct Sought {
     deleted_at: Option<Cut>,
     /// The best in this window.
     writer: Option<Writer>,
+    /// Whether this window inserts it within the cut at which it went. What took it away before that does not count.
+    was_inserted: bool,
 }
 
 impl Sought {
@@ -99,10 +101,10 @@ impl Sought {
     fn meet(&mut self, writer: &Writer, inserts: bool) {
         match self.deleted_at {
             None if inserts => self.writer = Some(writer.clone()),
-            Some(_) if inserts => self.writer = None,
-            Some(cut) if writer.inclusion.is_some_and(|it| it.cut == cut) => {
-                _ = self.writer.get_or_insert_with(|| writer.clone())
-            }
+            Some(cut) if writer.inclusion.is_some_and(|it| it.cut == cut) => match inserts {
+                true => (self.writer, self.was_inserted) = (None, true),
+                false => _ = self.writer.get_or_insert_with(|| writer.clone()),
+            },
             _ => {}
         }
     }
@@ -176,7 +178,7 @@ impl Scan {
                     .values_mut()
                     .flat_map(BTreeMap::values_mut)
                     .flatten()
-                    .for_each(|sought| sought.writer = None);
+                    .for_each(|sought| (sought.writer, sought.was_inserted) = (None, false));
                 (self.window, self.has_met_the_floor) = (Window::new(end, size / 2), true);
                 return;
             }
@@ -194,7 +196,8 @@ impl Scan {
         let earliest = self.window.first_cut.map(|it| Cut(it.cut.0 - u64::from(it.after.0 >= end.0 - size)));
         let mut is_open = |sought: &mut Sought| {
             let is_found = sought.writer.take().map(|writer| writers.insert(sought.node, writer)).is_some();
-            sought.deleted_at.map_or(!is_found, |cut| earliest.map_or(!is_found, |earliest| cut <= earliest))
+            !sought.was_inserted
+                && sought.deleted_at.map_or(!is_found, |cut| earliest.map_or(!is_found, |earliest| cut <= earliest))
         };
         for rows in self.wanted.values_mut() {
             rows.values_mut().for_each(|sought| sought.retain_mut(&mut is_open));
@@ -212,7 +215,11 @@ impl Scan {
             let wanted = self.wanted.get_mut(&relation).expect("a relation that is wanted");
             for (_, row) in source.arity(relation).fit(&Changes::from_bytes(rows.into())).iter() {
                 for sought in wanted.get_mut(&key_of(source, relation, row)).into_iter().flatten() {
-                    sought.meet(writer, sign == Sign::Insert && sought.row == row.as_bytes());
+                    // A delete takes only the very row away, and an insert any other with its key.
+                    let is_same = sought.row == row.as_bytes();
+                    if is_same || sign == Sign::Insert {
+                        sought.meet(writer, is_same && sign == Sign::Insert);
+                    }
                 }
             }
         }
