@@ -19,7 +19,9 @@ SOURCES = [f"s{n}" for n in range(6)]
 
 
 def network(closed):
-    column = lambda source: "" if source in closed else ', tenant_column = "t"'
+    def column(source):
+        return "" if source in closed else ', tenant_column = "t"'
+
     return "".join(f'sources.{it} = {{ schema = "s.dl"{column(it)} }}\n' for it in SOURCES)
 
 

@@ -18,7 +18,9 @@ VIEWS = [f"nic{n}" for n in range(6)]
 
 
 def network(closed):
-    audience = lambda view: 'tenant_column = "t"' if view in closed else "public = true"
+    def audience(view):
+        return 'tenant_column = "t"' if view in closed else "public = true"
+
     return 'sources.s.schema = "s.dl"\n' + "".join(
         f'views.{it} = {{ from = "s.nic", {audience(it)} }}\n' for it in VIEWS
     )

@@ -12,11 +12,10 @@ import pytest
 from harness import Cluster
 from harness.steps import apply
 
-SCHEMA = """.decl block(t: symbol, lo: number, hi: number) .decl nic(vm: symbol, ip: number) .decl own_nic(t: symbol, vm: symbol, ip: number)"""
-RULES = (
-    SCHEMA
-    + "\n.decl mine(t: symbol, vm: symbol) .input block, %s .output mine\nmine(t, vm) :- block(t, lo, hi), %s, lo <= ip, ip <= hi."
-)
+SCHEMA = """.decl block(t: symbol, lo: number, hi: number) .decl nic(vm: symbol, ip: number)
+.decl own_nic(t: symbol, vm: symbol, ip: number)"""
+RULES = f"""{SCHEMA} .decl mine(t: symbol, vm: symbol) .input block, %s .output mine
+mine(t, vm) :- block(t, lo, hi), %s, lo <= ip, ip <= hi."""
 NETWORK = """
 sources.s.schema = "s.dl"
 programs.p = { rules = "p.dl", inputs = ["s.*"] }

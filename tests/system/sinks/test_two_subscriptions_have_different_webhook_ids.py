@@ -46,7 +46,7 @@ def test_two_subscriptions_have_different_webhook_ids(trigger):
             cluster.ok(f"tenant:{tenant}", "PUT", f"/v1/subscriptions/of-{tenant}", {"queries": ["alarms"]})
             token = cluster.token(f"tenant:{tenant}")
             start(cluster, "sink", "http", f"of-{tenant}", "--to", service.url, "--token", token)
-            eventually(lambda: any(event["subscription"] == f"of-{tenant}" for event in service.events))
+        eventually(lambda: len({event["subscription"] for event in service.events}) == len(TENANTS))
 
         rows = [[tenant, f"vm-of-{tenant}"] for tenant in TENANTS]
         for some in [rows] if trigger else [rows[:1], rows[1:]]:
