@@ -100,7 +100,7 @@ pub enum RecoveryError {
     BadChoice(String, String),
     /// The network is from before a view was hidden.
     #[error(
-        "this network could show tenants more of the view `{0}` than revision {1} does, or than one that was staged after it \
+        "this network could show tenants more of {0} than revision {1} does, or than one that was staged after it \
          and may have come into force. Name a network that shows no more than either, and `apply` this one afterwards if \
          that is meant"
     )]
@@ -173,8 +173,8 @@ impl Recovery<'_> {
         // An old folder may have a revision staged that has since been discarded.
         let is_outdated = |catalog: &Catalog| all().any(|later| later.continues(catalog));
         for peer in all().filter(|it| it.present().number >= revision && !is_outdated(it)) {
-            if let Some(view) = peer.view_exposed_by(self.network) {
-                return Err(RecoveryError::Exposes(view.to_owned(), peer.present().number));
+            if let Some(what) = peer.exposed_by(self.network) {
+                return Err(RecoveryError::Exposes(what, peer.present().number));
             }
         }
         let present = Network::check(&latest.network().definition).expect("its catalog has been compiled");

@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use super::{Catalog, Past, Revision, RevisionId, StageError, numbering::SourceTable};
-use crate::{Audience, Cut, Epoch, Layout, Network, Output, Program, Publisher, RelationTable, View};
+use crate::{Audience, Cut, Epoch, Layout, Network, Output, Program, Publisher, RelationTable, Source, View};
 
 impl Catalog {
     /// A catalog whose sources have these `tables`, by their ids, and whose one revision is a network that has just been `checked`.
@@ -84,19 +84,43 @@ impl Catalog {
         latest.present().number + u64::from(!is_same)
     }
 
+    /// The view or the source of which a network that has just been `checked` could show tenants more than this catalog does.
+    pub fn exposed_by(&self, checked: &Network) -> Option<String> {
+        let view = self.view_exposed_by(checked).map(|name| format!("the view `{name}`"));
+        view.or_else(|| self.source_opened_by(checked).map(|name| format!("the source `{name}`")))
+    }
+
+    /// A source whose rows it lets tenants read and write, though this catalog has closed or removed some of those.
+    fn source_opened_by<'a>(&self, checked: &'a Network) -> Option<&'a str> {
+        let staged = self.staged.as_ref().map(|staged| &staged.revision.network);
+        let mut open = checked.sources.iter().filter(|source| source.is_open_to_tenants);
+        let opened = open.find(|source| {
+            let has_closed = |own: &Source| {
+                let is_named = |&index: &usize| source.relation_named(&own.relations[index].name).is_some();
+                !own.is_open_to_tenants || own.is_removed || own.removed_relations.iter().any(is_named)
+            };
+            let mut known = [self.network()].into_iter().chain(staged);
+            known.any(|known| known.sources.iter().any(|own| own.name == source.name && has_closed(own)))
+        });
+        opened.map(|source| &*source.name)
+    }
+
     /// A view of which a network that has just been `checked` could show tenants more than this catalog does. Rows may have been
     /// written since it was hidden, removed or given other contents. A staged revision counts, as it may have been committed.
     ///
     /// A later network that is lost cannot be told from an earlier one that was edited, so both are held to this.
     /// They may show relations of sources that it has never had, and so cannot have hidden.
-    pub fn view_exposed_by<'a>(&self, checked: &'a Network) -> Option<&'a str> {
+    fn view_exposed_by<'a>(&self, checked: &'a Network) -> Option<&'a str> {
         let staged = self.staged.as_ref().map(|staged| &staged.revision);
         let is_staged = staged.is_some_and(|staged| staged.is_like(checked));
         let exposed = checked.views.values().filter(|view| view.audience != Audience::Operator).find(|view| {
             let shown = Vec::from_iter(view.from.iter().copied().filter(|&output| !self.is_new(checked, output)));
             let shows_less = |known: &Network| {
                 let own = known.view_named(&view.name).map(|id| &known.views[&id]);
-                let hides = |own: &View| own.audience != Audience::Public && own.audience != view.audience;
+                let hides = |own: &View| {
+                    own.audience != Audience::Public && own.audience != view.audience
+                        || view.is_explained && !own.is_explained
+                };
                 own.is_some_and(hides)
                     || !is_staged && !is_part_of((checked, &shown), (known, own.map_or(&[], |own| &own.from)))
             };
