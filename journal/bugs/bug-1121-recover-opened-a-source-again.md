@@ -6,6 +6,6 @@
 
 **The cause.** `recover` compared only the views' audiences and what feeds them. Those two ways to see rows came later.
 
-**The fix.** It refuses a network that opens a source which the latest catalog has closed or removed, or a removed relation of one, or that explains a view which that does not.
+**The fix.** It refuses a network that opens a source which the latest catalog has closed or removed, or a removed relation of one, or that explains a view which that does not, or shows a column that a union has since left out.
 
 **The test.** `tests/system/restore/test_recover_refuses_a_network_that_opens_a_source_or_explanations.py`.

@@ -121,7 +121,13 @@ impl Catalog {
                     own.audience != Audience::Public && own.audience != view.audience
                         || view.is_explained && !own.is_explained
                 };
-                own.is_some_and(hides)
+                let omits_columns = |own: &View| {
+                    let is_wider = |&output: &Output| {
+                        known.relation_of(output).is_some_and(|it| it.1.columns.len() > own.columns.len())
+                    };
+                    view.columns.len() > own.columns.len() && own.from.iter().any(is_wider)
+                };
+                own.is_some_and(|own| hides(own) || omits_columns(own))
                     || !is_staged && !is_part_of((checked, &shown), (known, own.map_or(&[], |own| &own.from)))
             };
             shows_less(self.network()) || staged.is_some_and(|staged| shows_less(&staged.network))
@@ -198,6 +204,20 @@ mod tests {
         assert_eq!(exposing(staged(BY_T)), [true, false, true, false, false]);
         assert_eq!(exposing(staged(HIDDEN).commit()), [true, true, true, false, false]);
         assert_eq!(exposing(staged("").commit()), [true, true, true, false, false]);
+    }
+
+    #[test]
+    fn a_network_may_not_show_a_column_that_a_union_has_since_left_out() {
+        let network = |from: &str| {
+            let text = format!(
+                "sources.s.schema = 's.dl'\nsources.s.defaults.a.note = ''\nviews.v = {{ from = {from}, public = true }}"
+            );
+            let schema = ".decl a(x: number, note: symbol) .decl b(x: number)";
+            Network::check(&Definition::new(&text, [("s.dl", schema)])).unwrap()
+        };
+        let (wide, narrow) = (network("'s.a'"), network("['s.a', 's.b']"));
+        let latest = Catalog::first(narrow.clone(), Layout::plan(&narrow, &Placement::default()).unwrap());
+        assert_eq!([&wide, &narrow].map(|it| latest.exposed_by(it)), [Some("the view `v`".to_owned()), None]);
     }
 
     #[test]
