@@ -6,7 +6,7 @@
 
 **The cause.** The fix of bug 560 divided any diff after a `413`. Each part follows the one before, so a receiver that knows nothing of parts takes it for an event.
 
-**The fix.** Only `--max-body` allows parts. Without it a `413` ends the sink, which names the flag, and the cursor stays. That holds for a first snapshot and for a diff of only inserts too, as those are half a cut as well. A receiver that already has some parts gets the rest. The test of whether an event replaces answers is deleted.
+**The fix.** Only `--max-body` allows parts. Without it a `413` is a refusal, which names the flag, and the cursor stays. That holds for a first snapshot and for a diff of only inserts too, as those are half a cut as well. A receiver that already has some parts gets the rest. The test of whether an event replaces answers is deleted.
 
 **The cost.** A sink that went on in parts now stops until the receiver's limit is raised, or the flag is given.
 

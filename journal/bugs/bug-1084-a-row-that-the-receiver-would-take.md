@@ -8,4 +8,4 @@
 
 **The fix.** A part has at least one row, and only a `413` for that ends the sink.
 
-**The test.** `tests/system/sinks/test_a_webhook_gets_every_row_that_it_would_take.py`. The first reproduction gave no `--max-body`, which bug 1003 forbids.
+**The test.** `tests/system/sinks/test_a_webhook_gets_every_row_that_it_would_take.py`. The first reproduction gave no `--max-body`, and so asked for what bug 1003 forbids. An independent test has found this one as strict.

@@ -105,7 +105,7 @@ impl<'n> Scope<'n> {
             return Ok(Scope { input_bytes: u64::MAX, ..self });
         }
         let mut views = self.inputs.keys().filter_map(|name| then.view_named(name)).map(|id| &then.views[&id]);
-        match views.find(|view| !catalog.network().still_shows(view)) {
+        match views.find(|view| !catalog.network().still_shows(then, view)) {
             Some(view) => Err(Failure::Withheld(view.name.clone())),
             None => Ok(self),
         }

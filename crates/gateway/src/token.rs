@@ -50,13 +50,31 @@ pub enum Issuer {
 impl Issuer {
     /// What a revocation at the cluster's time `now` must void, if this is the cluster's provider, or else [`Issuer::Secret`].
     pub fn revoked_at(self, now: SystemTime, recorded: Option<ProviderLead>) -> Revoked {
-        // A clock of which this gateway knows nothing is taken to have run on since any gateway did.
-        let recorded =
-            recorded.map(|it| if self == Issuer::Provider(None) { ProviderLead { until: u64::MAX, ..it } } else { it });
         Revoked {
             until: milliseconds(Issuer::Secret.latest_issue(now)),
             provider_until: milliseconds(self.latest_issue(now).max(reach(recorded, now) + LEAD)),
         }
+    }
+
+    /// The lead of its clock, if this gateway believes in more than is recorded. Where the clock is unknown, it believes a token that
+    /// was `issued` within the margin.
+    pub(crate) fn unrecorded_lead(
+        self,
+        issued: Option<SystemTime>,
+        recorded: Option<ProviderLead>,
+        now: SystemTime,
+    ) -> Option<ProviderLead> {
+        let (latest, reach) = (self.latest_issue(now), reach(recorded, now));
+        let issued = issued.filter(|&issued| issued <= latest);
+        let believed = match self {
+            Issuer::Secret => return None,
+            Issuer::Provider(Some(_)) => latest - LEAD,
+            Issuer::Provider(None) => issued?.min(latest - LEAD),
+        };
+        (issued > Some(reach + LEAD) || believed > reach + LEAST_RECORDED_LEAD).then(|| ProviderLead {
+            ahead: milliseconds(believed) - milliseconds(now),
+            until: milliseconds(now + LEAD_TERM),
+        })
     }
 
     /// The latest `iat` that it can have signed by the cluster's time `now`.
@@ -115,22 +133,6 @@ impl Token {
         Err(Refusal::new(code, "the token's `iat` is in the future; set the clock of its issuer, or of the cluster"))
     }
 
-    /// The lead of its provider's clock, if this gateway believes in more than is recorded.
-    pub(crate) fn unrecorded_lead(&self, recorded: Option<ProviderLead>, now: SystemTime) -> Option<ProviderLead> {
-        let latest = self.issuer.latest_issue(now);
-        let believed = match self.issuer {
-            Issuer::Secret => return None,
-            Issuer::Provider(Some(_)) => latest - LEAD,
-            Issuer::Provider(None) => self.grant.issued.filter(|&issued| issued <= latest)?.min(latest - LEAD),
-        };
-        let is_needed =
-            self.grant.issued.is_some_and(|issued| issued <= latest && issued > reach(recorded, now) + LEAD);
-        (is_needed || believed > reach(recorded, now) + LEAST_RECORDED_LEAD).then(|| ProviderLead {
-            ahead: milliseconds(believed) - milliseconds(now),
-            until: milliseconds(now + LEAD_TERM),
-        })
-    }
-
     fn is_voided_by(&self, revoked: Revoked) -> bool {
         match self.grant.generation {
             Some(generation) => generation < revoked.until,
@@ -182,7 +184,10 @@ mod tests {
 
     /// Serves a token as a gateway would, with a second attempt.
     fn serve(token: &Token, revocations: &mut Revocations, now: SystemTime) -> bool {
-        revocations.provider_lead = token.unrecorded_lead(revocations.provider_lead, now).or(revocations.provider_lead);
+        revocations.provider_lead = token
+            .issuer
+            .unrecorded_lead(token.grant.issued, revocations.provider_lead, now)
+            .or(revocations.provider_lead);
         token.check_issue(revocations, now, now).is_ok()
     }
 

@@ -26,8 +26,10 @@ impl<'a> Lease<'a> {
         self.acknowledger.lease_number().unwrap_or_default()
     }
 
-    /// Begins the subscription's next series with this event, and gives its number.
+    /// Begins the subscription's next series with this event, and gives its number. The events before it keep their ids, as
+    /// they are acknowledged first.
     pub(crate) fn begin_series(&self) -> Result<u64> {
+        self.acknowledger.acknowledge_now(self.client)?;
         self.has_begun_series.set(true);
         Ok(self.acknowledger.begin_series(self.client)?)
     }

@@ -77,9 +77,12 @@ impl Network {
             Network { quotas, definition, ..assemble(sources.collect(), programs.collect(), views, &order) }
                 .with_tenant_columns();
         let mut report = Errors::new(&file);
+        let has_explain = view_entries.iter().any(|entry| entry.explain);
+        let given =
+            network.upstream(network.views.values().filter(|view| has_explain && view.tenant_column().is_some()));
         for name in view_entries.iter().filter(|entry| entry.explain).map(|entry| &entry.name) {
             let id = network.view_named(name.get_ref()).expect("a view of the network");
-            match network.check_explained(name.get_ref()).map(|()| network.check_owners(&network.views[&id])) {
+            match network.check_explained(name.get_ref()).map(|()| network.check_owners(&network.views[&id], &given)) {
                 Ok(Ok(())) => {}
                 Ok(Err(_)) if !is_new => network.views.get_mut(&id).expect("a listed view").is_explained = false,
                 Ok(Err(Leak { reason, help })) | Err(Leak { reason, help }) => {

@@ -2,8 +2,8 @@
 //!
 //! An examiner gives a tenant's programs only the rows that have its name in each input's tenant column, and the inputs that have no
 //! such column whole. So an explanation is a function of those rows alone. This checks that they are enough for it to be true, and
-//! that the tenant may read them: a source's relation without a tenant column must be in a public view, and one that views
-//! give to tenants must be read by the column of one of those.
+//! that the tenant may read them: a source's relation without a tenant column must be in a public view, and one that has
+//! several must be in a view by the one that is read.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -77,7 +77,7 @@ impl Network {
         for &(output, read) in &upstream.reads {
             let Some((owner, Relation { name, columns, .. })) = self.relation_of(output) else { continue };
             let offered = match output.publisher {
-                Publisher::Source(_) if read.is_none() && self.is_public(output) => continue,
+                Publisher::Source(_) if read.is_none() && self.shows_whole(output, None) => continue,
                 Publisher::Source(_) if read.is_none() => {
                     let reason = format!("`{owner}.{name}` is read without a tenant, so all its rows could show");
                     let help = "join it on a column for the tenant in every rule; or if it holds no secret, give it a view with `public = true`";
@@ -101,39 +101,36 @@ impl Network {
         Ok(())
     }
 
-    /// Refuses a view behind which a tenant would see rows that the views give only to others.
-    pub(crate) fn check_owners(&self, view: &View) -> Result<(), Leak> {
+    /// Refuses a view behind which a tenant would see rows that may be another's: those of a source's relation that tenants get by
+    /// several columns, unless a view shows it those rows whole. `given` is what lies behind all the tenants' views.
+    pub(crate) fn check_owners(&self, view: &View, given: &Upstream) -> Result<(), Leak> {
         for (output, read) in self.upstream([view]).reads {
-            let Some(column) = read.and_then(|read| self.other_owner(output, read)) else { continue };
+            let (Publisher::Source(id), Some(read)) = (output.publisher, read) else { continue };
+            let mut columns = given.reads.iter().filter(|it| it.0 == output).filter_map(|it| it.1);
+            let is_own = self.sources[id.0].is_open_to_tenants || self.shows_whole(output, Some(read));
+            let Some(other) = columns.find(|&column| column != read && !is_own) else { continue };
             let (source, Relation { name, columns, .. }) = self.relation_of(output).expect("a source's relation");
-            let (owner, reader) = (&columns[column].name, &columns[read.expect("it has an owner")].name);
+            let (other, read) = (&columns[other].name, &columns[read].name);
             return Err(Leak {
                 reason: format!(
-                    "`{source}.{name}` is not kept apart by its column `{owner}` on the way here, as its view is"
+                    "`{source}.{name}` is kept apart by `{read}` on the way here, and by `{other}` for another view"
                 ),
                 help: format!(
-                    "if the tenant in `{reader}` may see the whole row too, add a view of it with `tenant_column = \"{reader}\"`"
+                    "if the tenant in `{read}` may see the whole row, add a view of it with `tenant_column = \"{read}\"`"
                 ),
             });
         }
         Ok(())
     }
 
-    /// The column by which views give a source's relation to tenants, if none shows its rows to those in the column `read`.
-    pub(crate) fn other_owner(&self, output: Output, read: usize) -> Option<usize> {
-        let views = self.views.values().filter(|view| view.from.contains(&output));
-        let columns = Vec::from_iter(views.filter_map(View::tenant_column));
-        let is_shown = columns.contains(&read) || self.is_public(output);
-        columns.first().copied().filter(|_| matches!(output.publisher, Publisher::Source(_)) && !is_shown)
-    }
-
-    /// Whether some view shows every tenant all of a relation.
-    pub(crate) fn is_public(&self, output: Output) -> bool {
-        let is_whole =
-            |view: &View| self.relation_of(output).is_some_and(|it| it.1.columns.len() == view.columns.len());
-        self.views
-            .values()
-            .any(|view| view.audience == Audience::Public && view.from.contains(&output) && is_whole(view))
+    /// Whether some view shows all columns of a relation to everyone, or to the tenant in a column.
+    pub(crate) fn shows_whole(&self, output: Output, tenant_column: Option<usize>) -> bool {
+        let width = self.relation_of(output).map(|(_, relation)| relation.columns.len());
+        let mut whole =
+            self.views.values().filter(|view| view.from.contains(&output) && Some(view.columns.len()) == width);
+        whole.any(|view| {
+            view.audience == Audience::Public || tenant_column.is_some() && view.tenant_column() == tenant_column
+        })
     }
 
     /// A relation of a source or a program, with that one's name.

@@ -8,22 +8,34 @@ use cutwater_plan::clock;
 use crate::{Audience, Network, Output, Publisher, View};
 
 impl Network {
-    /// Whether a tenant may still read what a view of an earlier network showed it.
-    pub fn still_shows(&self, earlier: &View) -> bool {
-        let is_as_wide = |view: &View| view.audience == Audience::Public || view.audience == earlier.audience;
+    /// Whether a tenant may still read what a view of the network `then` showed it. A public one must still have those relations.
+    pub fn still_shows(&self, then: &Network, earlier: &View) -> bool {
+        let is_as_wide = |view: &View| match earlier.audience {
+            Audience::Public => {
+                view.audience == Audience::Public && then.names(&earlier.from).is_subset(&self.names(&view.from))
+            }
+            audience => view.audience == Audience::Public || view.audience == audience,
+        };
         earlier.name == clock::NAME || self.successor_of(earlier).is_some_and(is_as_wide)
     }
 
-    /// Whether a tenant may still see what lay behind a view of the network `then`.
-    pub fn still_explains(&self, then: &Network, earlier: &View) -> bool {
-        let is_explained = |view: &View| view.is_explained && view.audience == earlier.audience;
-        let is_open = |(output, tenant_column): (Output, _)| match tenant_column {
-            Some(column) => self.other_owner(output, column).is_none(),
-            None => !matches!(output.publisher, Publisher::Source(_)) || self.is_public(output),
+    /// The views of the network `then` behind which a tenant may still see. It must be able to see all their facts now too.
+    pub fn still_explained<'t>(&self, then: &'t Network) -> Vec<&'t View> {
+        let explained = then.views.values().filter(|view| view.is_explained);
+        if std::ptr::eq(self, then) {
+            return explained.collect();
+        }
+        let open = self.upstream(self.views.values().filter(|view| view.is_explained)).reads;
+        let is_open = |read @ (output, tenant_column): (Output, _)| {
+            !matches!(output.publisher, Publisher::Source(_))
+                || open.contains(&read)
+                || self.shows_whole(output, tenant_column)
         };
-        let is_all_open = || then.upstream([earlier]).reads.into_iter().all(is_open);
-        earlier.is_explained
-            && (std::ptr::eq(self, then) || self.successor_of(earlier).is_some_and(is_explained) && is_all_open())
+        let is_explained = |earlier: &&View| {
+            self.successor_of(earlier).is_some_and(|view| view.is_explained && view.audience == earlier.audience)
+                && then.upstream([*earlier]).reads.into_iter().all(is_open)
+        };
+        explained.filter(is_explained).collect()
     }
 
     fn successor_of(&self, earlier: &View) -> Option<&View> {
@@ -63,7 +75,7 @@ mod tests {
     fn earlier_rows_are_shown_only_to_those_who_may_read_the_view_now() {
         let audiences = ["public = true", "tenant_column = 't'", "tenant_column = 'u'", "public = false"];
         let [public, by_t, by_u, closed] = audiences.map(|audience| network("c(x)", audience, ""));
-        let shown = |then| [&public, &by_t, &by_u, &closed].map(|now| now.still_shows(v(then)));
+        let shown = |then| [&public, &by_t, &by_u, &closed].map(|now| now.still_shows(then, v(then)));
         assert_eq!(shown(&public), [true, false, false, false]);
         assert_eq!(shown(&by_t), [true, true, false, false]);
     }
@@ -78,7 +90,7 @@ mod tests {
             (network("j(t, _, x)", explained, "views.c = { from = 's.c' }"), false),
             (network("c(x)", "tenant_column = 't'", COMMON), false),
         ] {
-            assert_eq!(now.still_explains(&then, v(&then)), is_open);
+            assert_eq!(now.still_explained(&then).len(), usize::from(is_open));
         }
     }
 }

@@ -95,7 +95,7 @@ def test_a_snapshot_is_divided_only_with_max_body(cluster):
     receiver.await_rows(sink, many(1))
     eventually(lambda: state(cluster)["acked"])
     stop(sink)
-    sink = start_sink(cluster, receiver.url)
+    sink = start_sink(cluster, receiver.url, "--retry-refusals", "0s")
     order_snapshot(cluster)
     assert "--max-body" in error_of(sink) and sorted(receiver.rows) == many(1)
 

@@ -54,9 +54,8 @@ pub(crate) async fn why(cluster: &Cluster, catalog: &Catalog, question: Why, ask
     let Why { tenant, query, program, relation, mut row, is_absent, limit } = question;
     let network = &*cluster.network;
     let text = query_text(cluster, &tenant, &query).await?;
-    let is_open = |view: &&View| catalog.network().still_explains(network, view);
-    let viewer = (asker != Shard::OPERATOR)
-        .then(|| Tenant { name: asker, views: network.views.values().filter(is_open).collect() });
+    let viewer =
+        (asker != Shard::OPERATOR).then(|| Tenant { name: asker, views: catalog.network().still_explained(network) });
     let (place, scope, sources) = match &program {
         None => {
             let scope = Scope::of_query(network, &tenant, &text)?.asked_by(asker, network, catalog)?;

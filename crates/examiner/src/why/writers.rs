@@ -213,10 +213,11 @@ impl Scan {
         }
         if let Some((sign, relation, rows)) = changing.take() {
             let wanted = self.wanted.get_mut(&relation).expect("a relation that is wanted");
-            for (_, row) in source.arity(relation).fit(&Changes::from_bytes(rows.into())).iter() {
+            let (arity, written) = (source.arity(relation), Changes::from_bytes(rows.into()));
+            for ((_, row), (_, as_written)) in arity.fit(&written).iter().zip(written.iter()) {
                 for sought in wanted.get_mut(&key_of(source, relation, row)).into_iter().flatten() {
-                    // A delete takes only the very row away, and an insert any other with its key.
-                    let is_same = sought.row == row.as_bytes();
+                    // A delete takes only a row away that it matches, and an insert any other with its key.
+                    let is_same = arity.matches(as_written, Row::from_bytes(&sought.row));
                     if is_same || sign == Sign::Insert {
                         sought.meet(writer, is_same && sign == Sign::Insert);
                     }

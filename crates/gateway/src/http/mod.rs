@@ -160,6 +160,11 @@ pub fn serve(
             runtime.spawn(beat::keep(options.beat));
         }
         let (role, forwarder) = driver.new_handle(process.waker());
+        if let Some(providers) = oidc.clone().filter(|_| index == 0) {
+            let (role, forwarder) = driver.new_handle(process.waker());
+            runtime.spawn(forwarder);
+            runtime.spawn(request_token::scope(None, providers.report_clocks(role)));
+        }
         let app = AppState {
             catalog: driver.catalog.subscribe(),
             is_in_touch: driver.is_in_touch.clone(),

@@ -20,7 +20,7 @@ use cutwater_protocol::{catalog::CatalogChange, log};
 use cutwater_runtime::{Instant, Io};
 
 use super::{Gateway, Reply, Request, RequestId, Shared, calls, calls::Purpose};
-use crate::{Refusal, Token};
+use crate::{Issuer, Refusal, Token};
 
 /// For so long a gateway does without a cut that it may serve. A catalog reaches every healthy host much sooner.
 const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(5);
@@ -30,9 +30,8 @@ const LEAD_RECORD_INTERVAL: Duration = Duration::from_secs(1);
 impl Gateway {
     /// Starts a request of a client with this token. It ends if the token is revoked.
     pub fn submit_with(&mut self, io: &mut dyn Io, request_id: RequestId, request: Request, token: Arc<Token>) {
-        let now = self.clock.now(io);
-        self.record_lead(io, &token, now);
-        let revocations = &self.shared.catalog.revocations;
+        self.record_lead(io, token.issuer, token.grant.issued);
+        let (now, revocations) = (self.clock.now(io), &self.shared.catalog.revocations);
         let checked = token.check_revocation(revocations, now);
         if let Err(refusal) = checked.and_then(|()| token.check_issue(revocations, now, io.wall_clock())) {
             return self.shared.replies.push((request_id, Reply::Refused(refusal)));
@@ -44,11 +43,12 @@ impl Gateway {
         self.submit(io, request_id, request);
     }
 
-    /// Tells the catalog if the clock of a token's provider is further ahead than that says. A later token repeats a lost attempt.
-    fn record_lead(&mut self, io: &mut dyn Io, token: &Token, now: SystemTime) {
+    /// Tells the catalog if a provider's clock, or a token that it has `issued`, is further ahead than that says. The next call repeats a lost attempt.
+    pub(super) fn record_lead(&mut self, io: &mut dyn Io, issuer: Issuer, issued: Option<SystemTime>) {
         if self.clock.is_read()
             && io.now() >= self.next_lead_record
-            && let Some(lead) = token.unrecorded_lead(self.shared.catalog.revocations.provider_lead, now)
+            && let Some(lead) =
+                issuer.unrecorded_lead(issued, self.shared.catalog.revocations.provider_lead, self.clock.now(io))
         {
             self.next_lead_record = io.now() + LEAD_RECORD_INTERVAL;
             let change = log::Command::SetCatalog(CatalogChange::to(&self.shared.catalog.with_provider_lead(lead)));

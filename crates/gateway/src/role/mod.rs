@@ -256,6 +256,10 @@ impl Gateway {
             Request::Fence(source, stamp) => {
                 shared.call(io, request_id, Purpose::Source, log::Request::Fence(source, stamp))
             }
+            Request::NoteClock(issuer) => {
+                shared.replies.push((request_id, Reply::Done));
+                self.record_lead(io, issuer, None);
+            }
             Request::Waiting => self.stoppage.ask(io, &shared.catalog.layout, request_id),
             Request::RequiredCatalog => {
                 shared.replies.push((request_id, Reply::CatalogVersion(shared.cuts.follower.required_catalog())));

@@ -161,6 +161,8 @@ pub enum Request {
     CatalogVersion,
     /// Asks for the cluster's time: [`Reply::Time`].
     Time,
+    /// Tells it the time of an identity provider: [`Reply::Done`].
+    NoteClock(crate::Issuer),
     /// Replaces the catalog: [`Reply::Done`], or [`Reply::CatalogIsStale`] if another version has come first.
     SetCatalog(CatalogChange),
     /// Reads a log's state for a backup: [`Reply::Exported`].

@@ -14,7 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use cutwater_api::subscriptions::SubscriptionState;
 use cutwater_client::EventKind;
 use cutwater_client::event::{self, Part};
@@ -156,17 +156,24 @@ impl Webhook {
             self.keeps_cursor = true;
             ensure!(own.as_deref() == Some(cursor), self.go_to(own));
         } else if !answer.status.is_success() {
-            // A receiver that has never taken anything is set up wrongly. Any other may be in a deployment.
-            let has_taken = self.acked.is_some() || self.previous.is_some();
-            let is_recent = self.refused.get_or_insert_with(Instant::now).elapsed() < self.retry_refusals;
             let hint = if answer.status == StatusCode::CONFLICT { r#", and not {"cursor": ITS_OWN}"# } else { "" };
-            let why = answer.describe() + hint;
-            ensure!(has_taken && is_recent && answer.status != StatusCode::GONE, why);
-            bail!(Setback::Unreachable(why));
+            return Err(self.on_refused(answer, hint));
         }
         self.refused = None;
         (self.previous, self.has_objected, self.is_verified) = (Some(cursor.to_owned()), false, true);
         Ok(())
+    }
+
+    /// A receiver that has never taken anything is set up wrongly. Any other may be in a deployment.
+    fn on_refused(&mut self, answer: &Answer, hint: &str) -> anyhow::Error {
+        let has_taken = self.acked.is_some() || self.previous.is_some();
+        let is_recent = self.refused.get_or_insert_with(Instant::now).elapsed() < self.retry_refusals;
+        let why = answer.describe() + hint;
+        if has_taken && is_recent && answer.status != StatusCode::GONE {
+            Setback::Unreachable(why).into()
+        } else {
+            anyhow!(why)
+        }
     }
 
     /// Posts an event whole, unless it is too large and the operator allows parts, or the receiver has had some already.
@@ -186,12 +193,13 @@ impl Webhook {
             if answer.status != StatusCode::PAYLOAD_TOO_LARGE {
                 return self.settle(cursor, &answer);
             }
-            ensure!(
-                self.max_body.is_some(),
-                "{}. Let it take these {} bytes. Or if it keeps parts until the last has come, give --max-body",
-                answer.describe(),
-                body.size
-            );
+            if self.max_body.is_none() {
+                let size = body.size;
+                let hint = format!(
+                    ". Let it take these {size} bytes. Or if it keeps parts until the last has come, give --max-body"
+                );
+                return Err(self.on_refused(&answer, &hint));
+            }
             self.lower_limit(body.size);
         }
         self.deliver_parts(&Parts::parse(&io::read_to_string(body.clone())?)?, at, lease)
@@ -209,8 +217,10 @@ impl Webhook {
             let body = Payload::new(body)?;
             let answer = self.endpoint.post(&self.ids.part(at.event, &rows), &body, lease)?;
             if answer.status == StatusCode::PAYLOAD_TOO_LARGE {
-                let why = "which cannot be divided further, as the event's head or one of its rows is so large";
-                ensure!(rows.len() > 1, "{}. Let it take these {} bytes, {why}", answer.describe(), body.size);
+                if rows.len() <= 1 {
+                    let why = "the event's head or one of its rows is so large";
+                    return Err(self.on_refused(&answer, &format!(". Let it take these {} bytes, as {why}", body.size)));
+                }
                 self.lower_limit(body.size);
                 continue;
             }

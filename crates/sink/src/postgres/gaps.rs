@@ -29,6 +29,8 @@ pub(super) struct Earlier {
 pub(super) struct LastEvent {
     pub(super) time: String,
     pub(super) had_tenants_behind: bool,
+    /// Whether the table has another file since. It may have been made anew or truncated, or only rewritten.
+    pub(super) is_in_another_file: bool,
 }
 
 /// The rows that an event adds for its gaps.
@@ -36,6 +38,8 @@ pub(super) struct Gaps {
     /// See [`Earlier::began`].
     began: Option<String>,
     all: Vec<Gap>,
+    /// The queries whose entries may have been lost, with whether a gap of theirs ends at the event. One that has none left has a gap.
+    doubtful: BTreeMap<String, bool>,
 }
 
 /// That of one query.
@@ -70,16 +74,22 @@ impl Gaps {
                 ends: !is_open,
             })
         };
-        Gaps { all: before.union(after).filter_map(gap).collect(), began }
+        let doubtful = before.iter().filter(|_| last.as_ref().is_some_and(|it| it.is_in_another_file));
+        let doubtful = doubtful.map(|query| (query.clone(), !(is_open && after.contains(query)))).collect();
+        Gaps { doubtful, all: before.union(after).filter_map(gap).collect(), began }
     }
 
     /// For queries that have left the subscription at some time that was not recorded.
     pub(super) fn of_departed(queries: impl Iterator<Item = String>) -> Gaps {
-        Gaps { began: None, all: queries.map(|query| Gap { query, since: None, begins: true, ends: true }).collect() }
+        Gaps {
+            began: None,
+            doubtful: BTreeMap::new(),
+            all: queries.map(|query| Gap { query, since: None, begins: true, ends: true }).collect(),
+        }
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.all.is_empty()
+        self.all.is_empty() && self.doubtful.is_empty()
     }
 
     /// Appends them to the table `name`. One of the user's own may take only inserts and deletes, which must not stop the sink.
@@ -105,7 +115,11 @@ impl Gaps {
         let changes = connection.qualified(name)?;
         let (last_entries, earliest) = self.starts(connection, &changes)?;
         let sql = format!("INSERT INTO {changes} ({COLUMNS}) VALUES ($1, $2, $3, $4, $5)");
-        for Gap { query, since, begins, ends } in &self.all {
+        let is_lost = |query: &String| self.doubtful.contains_key(query) && !last_entries.contains_key(query);
+        let lost = self.doubtful.iter().filter(|(query, _)| is_lost(query));
+        let lost =
+            Vec::from_iter(lost.map(|(query, &ends)| Gap { query: query.clone(), since: None, begins: true, ends }));
+        for Gap { query, since, begins, ends } in self.all.iter().filter(|gap| !is_lost(&gap.query)).chain(&lost) {
             let since = since.as_ref().or(last_entries.get(query)).or(earliest.as_ref());
             // Nothing has been recorded before the sink's first event, and its row says when that was.
             if since.is_none() && *ends {
@@ -124,7 +138,7 @@ impl Gaps {
     /// Where a gap begins that does not at the last event: at its query's last entry. Without one, that is at the sink's first
     /// event, if it has had any, or at the table's first entry if that is earlier.
     fn starts(&self, connection: &mut Connection, changes: &str) -> Result<(BTreeMap<String, String>, Option<String>)> {
-        if self.all.iter().all(|gap| gap.since.is_some()) {
+        if self.doubtful.is_empty() && self.all.iter().all(|gap| gap.since.is_some()) {
             return Ok(Default::default());
         }
         let last = as_text("pg_catalog.max(time)");

@@ -304,7 +304,11 @@ impl<'a> Database<'a> {
             &changes.map(|name| connection.qualified(name)).transpose()?.unwrap_or_default(),
         ];
         let row = connection.query(&sql, &values)?.pop().ok_or_else(Setback::elsewhere)?;
-        let last = (row[1] == "t").then(|| LastEvent { time: row[2].clone(), had_tenants_behind: row[3] != "t" });
+        let last = (row[1] == "t").then(|| LastEvent {
+            time: row[2].clone(),
+            had_tenants_behind: row[3] != "t",
+            is_in_another_file: row[0] != "t",
+        });
         Ok((row[0] == "t", Earlier { last, began: Some(row[4].clone()).filter(|time| !time.is_empty()) }))
     }
 }

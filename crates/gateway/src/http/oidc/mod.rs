@@ -26,11 +26,14 @@ use std::{
 use cutwater_api::{ErrorCode, Grant, TokenError};
 use futures_util::future::join_all;
 use prometheus::IntGauge;
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 use self::keys::{KeySet, Rejection};
-use super::metrics::Metrics;
-use crate::{Issuer, Refusal, Token};
+use super::{metrics::Metrics, role_handle::RoleHandle};
+use crate::{Issuer, Refusal, Request, Token};
 
 /// The keys are fetched this often, so a key that the provider withdraws is refused after this long.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(300);
@@ -40,6 +43,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(15);
 const MIN_FETCH_INTERVAL: Duration = Duration::from_secs(2);
 /// For so long, a set without keys is taken for a fault of the provider's. After that, it has withdrawn them all.
 const EMPTY_SET_GRACE: Duration = Duration::from_secs(60);
+/// How often the role is told the providers' time.
+const CLOCK_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a request waits for a fetch. A connection's deadline for its first token is longer.
 const MAX_WAIT: Duration = Duration::from_secs(5);
 
@@ -93,6 +98,16 @@ impl Providers {
         match attempts.find(|(_, verified)| *verified != Err(Rejection::Issuer)) {
             Some((verifier, verified)) => verifier.conclude(token, verified).await,
             None => Err(Refusal::new(ErrorCode::BadToken, Rejection::Issuer.to_string())),
+        }
+    }
+
+    /// Keeps telling the role the time of the provider that is most ahead. So the cluster knows that, whichever gateway revokes.
+    pub(crate) async fn report_clocks(self: Arc<Self>, role: RoleHandle) {
+        loop {
+            if let Some(time) = self.0.iter().filter_map(OidcVerifier::time).max() {
+                role.call(Request::NoteClock(Issuer::Provider(Some(time)))).await;
+            }
+            sleep(CLOCK_INTERVAL).await;
         }
     }
 
@@ -172,7 +187,11 @@ impl OidcVerifier {
     }
 
     fn issuer(&self) -> Issuer {
-        Issuer::Provider(self.latest.borrow().clock.map(|(time, came)| time + came.elapsed()))
+        Issuer::Provider(self.time())
+    }
+
+    fn time(&self) -> Option<SystemTime> {
+        self.latest.borrow().clock.map(|(time, came)| time + came.elapsed())
     }
 
     fn verify_with_known_keys(&self, token: &[u8]) -> Result<Grant, Rejection> {
