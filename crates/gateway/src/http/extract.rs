@@ -158,7 +158,9 @@ impl Caller {
 /// Whether a request is one that the reader of a subscription makes.
 fn reads_subscription(parts: &Parts, own: &str) -> bool {
     let path = Vec::from_iter(parts.uri.path().split('/'));
-    let ["", "v1", "subscriptions", name, ref rest @ ..] = path[..] else { return false };
+    let ["", "v1", "subscriptions", name, ref rest @ ..] = path[..] else {
+        return parts.method == Method::GET && path == ["", "v1", "gateways"];
+    };
     name == own
         && matches!(
             (&parts.method, rest),
