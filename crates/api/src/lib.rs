@@ -5,6 +5,7 @@
 
 mod ask;
 mod error;
+pub mod exact_json;
 pub mod history;
 mod hosts;
 mod inside;
@@ -12,6 +13,7 @@ mod meta;
 pub mod notation;
 pub mod programs;
 mod queries;
+mod raw_json;
 mod read;
 mod revisions;
 mod row;
@@ -29,6 +31,7 @@ pub use queries::{
     Acknowledgement, Answer, Behind, Cause, Change, CutInfo, Event, EventKind, NameVersion, Query, QueryDetails,
     QueryWarnings, Waiting,
 };
+pub use raw_json::RawJson;
 pub use read::{Page, Read};
 pub use revisions::{
     AnswerPreview, Apply, BrokenQuery, DroppedFacts, NetworkText, Networks, Preview, Rollout, RolloutState,

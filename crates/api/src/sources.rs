@@ -5,7 +5,11 @@ use std::{collections::BTreeMap, fmt};
 use serde::{Deserialize, Deserializer, Serialize, de};
 use utoipa::ToSchema;
 
-use crate::{Meta, Positions, Row, row::schema};
+use crate::{
+    Meta, Positions, Row,
+    exact_json::{Exact, ExactRows, ExactValues},
+    row::schema,
+};
 
 /// Changes to one source, which take effect together.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -60,11 +64,11 @@ pub struct Transaction {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub clear: Vec<Clear>,
     /// Rows by relation. They apply before the inserts. Outside a relation's key, `null` matches any value.
-    #[serde(deserialize_with = "each_name_once")]
+    #[serde(deserialize_with = "each_name_once", serialize_with = "ExactRows::serialize")]
     #[schema(value_type = BTreeMap<String, Vec<schema::SourceRow>>)]
     pub delete: BTreeMap<String, Vec<Row>>,
     /// Rows by relation.
-    #[serde(deserialize_with = "each_name_once")]
+    #[serde(deserialize_with = "each_name_once", serialize_with = "ExactRows::serialize")]
     #[schema(value_type = BTreeMap<String, Vec<schema::SourceRow>>)]
     pub insert: BTreeMap<String, Vec<Row>>,
 }
@@ -80,7 +84,7 @@ pub enum Clear {
         /// Its name.
         relation: String,
         /// The value that they have in each of some leading columns, by name.
-        #[serde(deserialize_with = "each_name_once")]
+        #[serde(deserialize_with = "each_name_once", serialize_with = "ExactValues::serialize")]
         #[schema(value_type = BTreeMap<String, schema::SourceValue>)]
         r#where: BTreeMap<String, serde_json::Value>,
     },
@@ -102,6 +106,7 @@ pub struct SourceRows {
     /// That of the position.
     pub history: String,
     /// As a write takes them, in no order.
+    #[serde(serialize_with = "serde_with::As::<Vec<Vec<Exact>>>::serialize")]
     #[schema(value_type = Vec<schema::SourceRow>)]
     pub rows: Vec<Row>,
 }
@@ -177,9 +182,11 @@ pub struct Changes {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub clear: Vec<Clear>,
     /// The rows to delete from each relation. Outside a relation's key, `null` matches any value.
+    #[serde(serialize_with = "ExactRows::serialize")]
     #[schema(value_type = BTreeMap<String, Vec<schema::SourceRow>>)]
     pub delete: BTreeMap<String, Vec<Row>>,
     /// The rows to insert into each relation.
+    #[serde(serialize_with = "ExactRows::serialize")]
     #[schema(value_type = BTreeMap<String, Vec<schema::SourceRow>>)]
     pub insert: BTreeMap<String, Vec<Row>>,
 }

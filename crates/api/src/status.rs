@@ -343,6 +343,7 @@ pub struct Relation {
     pub key: Option<Vec<String>>,
     /// By the name of each last column that a row may lack, the value that it then has.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(serialize_with = "crate::exact_json::ExactValues::serialize")]
     #[schema(value_type = BTreeMap<String, crate::row::schema::SourceValue>)]
     pub defaults: BTreeMap<String, serde_json::Value>,
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use cutwater_api::{Clear, Row, Transaction};
+use cutwater_api::{Clear, Row, Transaction, exact_json};
 use foldhash::HashMap;
 use serde::Serialize;
 use serde_json::Value;
@@ -109,11 +109,14 @@ impl Changeset {
         json.extend(br#"},"delete":{"#);
         json.extend(deletes.strip_suffix(b",").unwrap_or_default());
         json.push(b'}');
-        let Ok(Value::Object(fields)) = serde_json::to_value(head) else { unreachable!("a transaction is an object") };
+        let head = serde_json::to_string(&head).expect(INFALLIBLE);
+        let Ok(Value::Object(fields)) = exact_json::from_slice(head.as_bytes()) else {
+            unreachable!("a transaction is an object")
+        };
         for (name, value) in fields.iter().filter(|(name, _)| !matches!(&***name, "insert" | "delete")) {
             json.push(b',');
             push(&mut json, name, b':');
-            serde_json::to_writer(&mut json, value).expect(INFALLIBLE);
+            json.extend(exact_json::to_string(value).bytes());
         }
         json.push(b'}');
         json

@@ -14,7 +14,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
-use cutwater_api::{Clear, ProducerState, Transaction};
+use cutwater_api::{Clear, ProducerState, Transaction, exact_json};
 use cutwater_client::{Client, Error, ErrorCode};
 use serde_json::{Value, json};
 
@@ -86,8 +86,13 @@ fn producer_for(relations: &BTreeSet<&str>, leading: &[(String, Value)]) -> Stri
     let Some(((_, first), rest)) = leading.split_first() else {
         return format!("replace:{}", at_most(NAMES_BYTES, names));
     };
-    let rest = if rest.is_empty() { String::new() } else { format!("\t{}", checksum(&json!(rest).to_string())) };
-    format!("replace:{}{WHERE}{}{rest}", at_most(SCOPED_NAMES_BYTES, names), at_most(VALUE_BYTES, first.to_string()))
+    let rest =
+        if rest.is_empty() { String::new() } else { format!("\t{}", checksum(&exact_json::to_string(&json!(rest)))) };
+    format!(
+        "replace:{}{WHERE}{}{rest}",
+        at_most(SCOPED_NAMES_BYTES, names),
+        at_most(VALUE_BYTES, exact_json::to_string(first))
+    )
 }
 
 /// The first of the values in such a name.

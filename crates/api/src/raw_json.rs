@@ -1,0 +1,42 @@
+//! The text of a JSON value, whatever names it has.
+
+use std::fmt;
+
+use serde::{
+    Deserialize, Deserializer,
+    de::{Error, IgnoredAny, MapAccess, Visitor},
+};
+
+/// By this name `serde_json` is asked for a value's text. Its own types give an object that begins with it a meaning, or refuse it.
+pub(crate) const RESERVED: &str = "$serde_json::private::RawValue";
+
+/// As `&RawValue`, but for any document of a user's. It borrows from a slice or a string.
+#[derive(Clone, Copy)]
+pub struct RawJson<'a>(&'a str);
+
+impl<'a> RawJson<'a> {
+    /// Its very bytes.
+    pub fn get(self) -> &'a str {
+        self.0
+    }
+}
+
+impl<'de: 'a, 'a> Deserialize<'de> for RawJson<'a> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_newtype_struct(RESERVED, Text).map(RawJson)
+    }
+}
+
+struct Text;
+
+impl<'de> Visitor<'de> for Text {
+    type Value = &'de str;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("any JSON")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<&'de str, A::Error> {
+        map.next_entry()?.map(|(IgnoredAny, text)| text).ok_or_else(|| Error::missing_field(RESERVED))
+    }
+}
