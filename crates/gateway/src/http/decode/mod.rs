@@ -22,7 +22,6 @@ use serde::{
     Deserialize, Deserializer,
     de::{DeserializeSeed, Error, IgnoredAny, MapAccess, SeqAccess, Unexpected, Visitor},
 };
-use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 
 use self::scopes::Clears;
@@ -492,7 +491,7 @@ impl<'de> DeserializeSeed<'de> for Cell<'_> {
         if !self.0.json_columns.contains(&self.1) {
             return value.deserialize_any(self);
         }
-        let text = <&RawValue>::deserialize(value)?.get();
+        let text = cutwater_api::RawJson::deserialize(value)?.get();
         if self.3 && text == "null" {
             return self.visit_unit();
         }

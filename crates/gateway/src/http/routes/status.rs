@@ -236,9 +236,10 @@ pub(super) fn describe_relations(source: &cutwater_topology::Source) -> Vec<Rela
         let name = |&column: &usize| relation.columns[column].name.clone();
         let key = source.keys.get(&index).map(|columns| columns.iter().map(name).collect());
         let default = |(column, value): (usize, &Constant)| match value {
-            Constant::Symbol(text) if relation.json_columns.contains(&column) => {
-                (name(&column), serde_json::from_str(text).unwrap_or_else(|_| text[..].into()))
-            }
+            Constant::Symbol(text) if relation.json_columns.contains(&column) => (
+                name(&column),
+                cutwater_api::exact_json::from_slice(text.as_bytes()).unwrap_or_else(|_| text[..].into()),
+            ),
             Constant::Symbol(text) => (name(&column), text[..].into()),
             Constant::Number(number) => (name(&column), (*number).into()),
             Constant::Placeholder { .. } => unreachable!("a default is a value"),
