@@ -6,11 +6,13 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"database/sql"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
@@ -79,6 +81,17 @@ func TestAGatewayThatIsNotTrustedIsAnErrorAtOnce(t *testing.T) {
 	}
 }
 
+type octet byte
+
+type blob struct{ Data []byte }
+
+func TestBytesThatAreNotWrittenInBase64AreSent(t *testing.T) {
+	text, err := encode([]any{net.IPv4(10, 0, 0, 1), [2]byte{1, 2}})
+	if err != nil || string(text) != `["10.0.0.1",[1,2]]`+"\n" {
+		t.Fatal(string(text), err)
+	}
+}
+
 func TestWhatWouldBeWrittenAsSomethingElseIsNotSent(t *testing.T) {
 	// Whatever it sent would fail for the certificate.
 	producer := serving(t, "", false).Producer("s", "")
@@ -92,6 +105,9 @@ func TestWhatWouldBeWrittenAsSomethingElseIsNotSent(t *testing.T) {
 		{[]Transaction{{Clear: []Clear{{"e", map[string]any{"name": "\xff"}}}}}, "UTF-8"},
 		{[]Transaction{{Checkpoint: "\xff"}}, "UTF-8"},
 		{[]Transaction{row([]byte("a"))}, "base 64"},
+		{[]Transaction{row(sql.RawBytes("a"))}, "base 64"},
+		{[]Transaction{row(map[string]any{"a": []octet{1}})}, "base 64"},
+		{[]Transaction{row(struct{ blob }{blob{[]byte("a")}})}, "base 64"},
 		{[]Transaction{row(func() {})}, "unsupported type"},
 		{[]Transaction{{Continued: true}, {}}, "last transaction"},
 		{nil, "at least one"},

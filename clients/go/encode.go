@@ -2,6 +2,7 @@ package cutwater
 
 import (
 	"bytes"
+	"encoding"
 	"encoding/json"
 	"fmt"
 	"reflect"
@@ -21,7 +22,7 @@ func encode(document any) ([]byte, error) {
 }
 
 func checkText(value reflect.Value) (err error) {
-	if !value.IsValid() || value.Type().Implements(reflect.TypeFor[json.Marshaler]()) {
+	if !value.IsValid() || implements[json.Marshaler](value) || implements[encoding.TextMarshaler](value) {
 		return nil
 	}
 	switch value.Kind() {
@@ -32,7 +33,7 @@ func checkText(value reflect.Value) (err error) {
 	case reflect.Interface, reflect.Pointer:
 		return checkText(value.Elem())
 	case reflect.Slice, reflect.Array:
-		if value.Type() == reflect.TypeFor[[]byte]() {
+		if isBase64(value.Type()) {
 			return fmt.Errorf("cutwater: %.64q would be written in base 64; make it a string", value.Bytes())
 		}
 		for index := 0; index < value.Len() && err == nil; index++ {
@@ -46,10 +47,23 @@ func checkText(value reflect.Value) (err error) {
 		}
 	case reflect.Struct:
 		for index := 0; index < value.NumField() && err == nil; index++ {
-			if field := value.Type().Field(index); field.IsExported() && field.Tag.Get("json") != "-" {
+			if field := value.Type().Field(index); (field.IsExported() || field.Anonymous) && field.Tag.Get("json") != "-" {
 				err = checkText(value.Field(index))
 			}
 		}
 	}
 	return err
+}
+
+// implements says whether encoding/json finds the methods of T on a value.
+func implements[T any](value reflect.Value) bool {
+	methods := reflect.TypeFor[T]()
+	return value.Type().Implements(methods) || value.CanAddr() && value.Addr().Type().Implements(methods)
+}
+
+// isBase64 says whether a type is a slice of bytes, by any name, that do not encode themselves.
+func isBase64(list reflect.Type) bool {
+	element := reflect.New(list.Elem()).Elem()
+	return list.Kind() == reflect.Slice && element.Kind() == reflect.Uint8 &&
+		!implements[json.Marshaler](element) && !implements[encoding.TextMarshaler](element)
 }
