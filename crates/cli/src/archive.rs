@@ -74,7 +74,9 @@ pub fn scratch() -> Result<TempDir> {
 
 /// In milliseconds since 1970.
 pub fn parse_time(text: &str) -> Result<u64, &'static str> {
-    let in_utc = || jiff::Timestamp::try_from(humantime::parse_rfc3339_weak(text).ok()?).ok();
+    // A date alone is too vague, and a zone's name would be ignored.
+    let is_plain = text.contains(':') && !text.contains('[');
+    let in_utc = || jiff::tz::Offset::UTC.to_timestamp(text.parse().ok().filter(|_| is_plain)?).ok();
     let in_seconds = || jiff::Timestamp::from_second(text.parse().ok()?).ok();
     let time = text.parse().ok().or_else(in_utc).or_else(in_seconds);
     time.and_then(|time| time.as_millisecond().try_into().ok())

@@ -126,8 +126,7 @@ impl Eval {
 
 /// In seconds since 1970.
 pub fn parse_time(text: &str) -> Result<u64, &'static str> {
-    let date = || Some(humantime::parse_rfc3339_weak(text).ok()?.duration_since(UNIX_EPOCH).ok()?.as_secs());
-    text.parse().ok().or_else(date).ok_or("write seconds since 1970, or a time in UTC like 2027-01-04T09:30:00Z")
+    text.parse().or_else(|_| crate::archive::parse_time(text).map(|milliseconds| milliseconds / 1000))
 }
 
 /// A plan's outputs over these inputs, in which a row may be repeated.
