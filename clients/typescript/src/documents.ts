@@ -1,6 +1,6 @@
 /** What the cluster sends. */
 
-import { parse } from "./json.js";
+import { type LongNumber, parse } from "./json.js";
 
 /** A string for a symbol. A number is a `number` below 2^53, and a `bigint` from there on. */
 export type Value = string | number | bigint;
@@ -14,7 +14,7 @@ export interface SourceRows {
 }
 
 /** What a source's `json` column takes. */
-export type Json = Value | boolean | null | readonly Json[] | { readonly [key: string]: Json | undefined };
+export type Json = Value | LongNumber | boolean | null | readonly Json[] | { readonly [key: string]: Json | undefined };
 
 export type Row = readonly Value[];
 

@@ -1,6 +1,7 @@
 /** A client of Cutwater, which does what is easy to get wrong: retrying safely, failing over and resuming. */
 
 export { Client } from "./client.js";
+export { LongNumber } from "./json.js";
 export type {
   AddQueryOptions,
   AskOptions,

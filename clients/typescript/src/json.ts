@@ -2,6 +2,7 @@
  * JSON that keeps all 64 bits of a number. `JSON.parse` rounds beyond 2^53, and `JSON.stringify` refuses a `bigint`.
  *
  * An integer is read as a `number` if that is exact, and else as a `bigint`. So equal values are always `===`.
+ * Only a source's rows and a `meta` have other numbers. One that a `number` would change is read as a `LongNumber`.
  *
  * No timer runs during `JSON.parse`, and a lease would lapse over a long document. So the rows are read a few at a
  * time, and then what is around them.
@@ -12,6 +13,8 @@ import type { Json, Value } from "./documents.js";
 /** An integer of fewer digits is exact as a `number`. Spelt out, V8 scans for it five times as fast as for `\d{16}`. */
 const MANY_DIGITS = new RegExp("\\d".repeat(16));
 const ESCAPE_QUOTE_OR_LONG_INTEGER = /\\.|"|(?<![\d.eE+-])-?\d{16,}(?![\d.eE])/g;
+const ESCAPE_QUOTE_OR_NUMBER = /\\.|"|-?\d+(?:\.\d+)?(?:[eE][+-]?\d+)?/g;
+const NUMBER = /^-?(?:0|[1-9]\d*)(?:\.\d+)?(?:[eE][+-]?\d+)?$/;
 /** A `meta` may have any name, but no writer knows this one. */
 const TAG = `$${Math.random().toString(36).slice(2)}`;
 const RUN = `${TAG}s`;
@@ -19,21 +22,42 @@ const RUN = `${TAG}s`;
 /** So many characters take a few milliseconds. */
 const AT_ONCE = 1 << 16;
 
+/** A number in a document, with all its digits. Arithmetic rounds it. */
+export class LongNumber {
+  constructor(readonly text: string) {
+    if (!NUMBER.test(text)) throw new TypeError(`${text} is no JSON number`);
+  }
+
+  toString(): string {
+    return this.text;
+  }
+
+  valueOf(): number {
+    return Number(this.text);
+  }
+
+  toJSON(): unknown {
+    const { rawJSON } = JSON as { rawJSON?: (text: string) => unknown };
+    if (!rawJSON) throw new TypeError(`this JSON.stringify would round ${this.text}; use its text or its valueOf()`);
+    return rawJSON(this.text);
+  }
+}
+
 /** Reads a document. */
-export async function parse(text: string): Promise<unknown> {
-  if (text.length <= AT_ONCE) return parseAtOnce(text);
+export async function parse(text: string, hasFractions = hasMeta(text)): Promise<unknown> {
+  if (text.length <= AT_ONCE) return parseAtOnce(text, hasFractions);
   const runs: unknown[][] = [];
   let [outline, read, paused] = ["", 0, 0];
   for (const [start, end] of findRuns(text)) {
     outline += `${text.slice(read, start)}{"${RUN}":${runs.length}}`;
-    runs.push(parseAtOnce(`[${text.slice(start, end)}]`) as unknown[]);
+    runs.push(parseAtOnce(`[${text.slice(start, end)}]`, hasFractions) as unknown[]);
     read = end;
     if (read - paused >= AT_ONCE) {
       await nextTask();
       paused = read;
     }
   }
-  return putBack(parseAtOnce(outline + text.slice(read)), runs);
+  return putBack(parseAtOnce(outline + text.slice(read), hasFractions), runs);
 }
 
 /** Where each run begins and ends: some flat arrays that follow one another in an array. */
@@ -72,7 +96,7 @@ function* findRows(text: string): Generator<[number, number]> {
 }
 
 function putBack(value: unknown, runs: readonly unknown[][]): unknown {
-  if (typeof value !== "object" || value === null) return value;
+  if (typeof value !== "object" || value === null || value instanceof LongNumber) return value;
   if (!Array.isArray(value)) {
     return Object.fromEntries(Object.entries(value).map(([name, member]) => [name, putBack(member, runs)]));
   }
@@ -91,15 +115,28 @@ export function nextTask(): Promise<void> {
 }
 
 /** Reads a short document. */
-export function parseAtOnce(text: string): unknown {
-  if (!MANY_DIGITS.test(text)) return JSON.parse(text);
+export function parseAtOnce(text: string, hasFractions = hasMeta(text)): unknown {
+  if (!hasFractions && !MANY_DIGITS.test(text)) return JSON.parse(text);
   let isInString = false;
-  const tagged = text.replace(ESCAPE_QUOTE_OR_LONG_INTEGER, (token) => {
+  const tagged = text.replace(hasFractions ? ESCAPE_QUOTE_OR_NUMBER : ESCAPE_QUOTE_OR_LONG_INTEGER, (token) => {
     if (token === '"') isInString = !isInString;
-    else if (!isInString && !Number.isSafeInteger(Number(token))) return `{"${TAG}":"${token}"}`;
+    else if (!isInString && !fitsNumber(token)) return `{"${TAG}":"${token}"}`;
     return token;
   });
-  return JSON.parse(tagged, (_, value: Record<string, string> | null) => (value?.[TAG] ? BigInt(value[TAG]) : value));
+  if (tagged.length === text.length) return JSON.parse(text);
+  const exact = (token: string) => (/[.eE]/.test(token) ? new LongNumber(token) : BigInt(token));
+  return JSON.parse(tagged, (_, value: Record<string, string> | null) => (value?.[TAG] ? exact(value[TAG]) : value));
+}
+
+function hasMeta(text: string): boolean {
+  return text.includes('"meta":');
+}
+
+/** Whether it could be written again from a `number`. */
+function fitsNumber(token: string): boolean {
+  const digits = (text: string) => /[1-9](?:\d*[1-9])?/.exec(text.replace(/[eE].*|\./g, ""))?.[0];
+  const number = Number(token);
+  return (Number.isSafeInteger(number) || !Number.isInteger(number)) && digits(String(number)) === digits(token);
 }
 
 /** Writes one column of a source's row. What `JSON.stringify` would turn into `null` or `{}` is an error. */
@@ -110,6 +147,7 @@ export function stringifyCell(value: Json): string {
 
 function stringifyJson(value: Json): string {
   if (typeof value === "boolean" || (Number.isFinite(value) && !Number.isInteger(value))) return String(value);
+  if (value instanceof LongNumber) return value.text;
   if (typeof value !== "object" || value === null) return stringifyValue(value);
   if (Array.isArray(value)) return `[${Array.from(value as Json[], stringifyJson).join()}]`;
   if (![Object.prototype, null].includes(Object.getPrototypeOf(value) as object | null)) {

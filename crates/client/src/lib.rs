@@ -38,7 +38,7 @@ use cutwater_api::{
 pub use cutwater_api::{
     Answer, Behind, Cause, Change, Changes, Clear, CutInfo, ErrorCode, Event, EventKind, Explanation, Meta, Page,
     Positions, Problem, Query, QueryChange, Read, RelationRows, Row, RuleError, SourceRows, Step, StepKind, Subject,
-    Supposed, TenantQuery, Transaction, Waiting, Why,
+    Supposed, TenantQuery, Transaction, Waiting, Why, exact_json,
     subscriptions::{Queries, Release, Subscription, SubscriptionDefinition, SubscriptionState, Wildcard},
 };
 use reqwest::{
@@ -350,13 +350,14 @@ impl Client {
 
     /// A source's relations, with their columns and keys.
     pub fn relations(&self, source: &str) -> Result<Vec<Relation>, Error> {
-        parse(self.call(Method::GET, &["sources", source, "relations"], |request| request)?)
+        Ok(exact_json::from_slice(&self.call(Method::GET, &["sources", source, "relations"], |request| request)?)?)
     }
 
-    /// The present rows of a source's relation, or those with the given texts in some leading columns.
+    /// The present rows of a source's relation, or those with the given texts in some leading columns. Their documents are read as [`exact_json`].
     pub fn source_rows(&self, source: &str, relation: &str, leading: &[(&str, &str)]) -> Result<SourceRows, Error> {
         let path = ["sources", source, "relations", relation];
-        let rows: SourceRows = parse(self.call(Method::GET, &path, |request| request.query(leading))?)?;
+        let rows: SourceRows =
+            exact_json::from_slice(&self.call(Method::GET, &path, |request| request.query(leading))?)?;
         self.sightings.note(&rows.history, 1);
         Ok(rows)
     }

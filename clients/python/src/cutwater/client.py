@@ -1,6 +1,5 @@
 """Writing, querying and watching."""
 
-import json
 import ssl
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, TypeVar
@@ -29,7 +28,7 @@ from .documents import (
 from .errors import Error, Refused
 from .events import ACKED, Events, Pieces, follow
 from .gateways import VERDICTS, Gateways, pause, segment
-from .parsing import parse
+from .parsing import parse, parse_at_once
 from .producer import BUFFER_BYTES, Producer
 
 _Stamped = TypeVar("_Stamped", bound=Stamp)
@@ -194,7 +193,7 @@ class Client:
 
         A transaction has some of `insert`, `delete` and `clear`, as a producer's `write` does. Nothing is written.
         """
-        encoded = {source: json.loads(b"{%b}" % encode(**changes)) for source, changes in transactions.items()}
+        encoded = {source: parse_at_once(b"{%b}" % encode(**changes)) for source, changes in transactions.items()}
         return self._noted(read_supposed(self._gateways.examine("ask", {"suppose": encoded, "cursor": cursor})))
 
     def why(
@@ -218,7 +217,7 @@ class Client:
         given = {"cursor": cursor, "tenant": tenant, "relation": relation, "program": program, "limit": limit}
         given |= {"absent": absent or None}
         body = {"row": list(row)} | {key: value for key, value in given.items() if value is not None}
-        return self._noted(read_explanation(self._gateways.send("POST", f"{_query(name)}/why", json=body).json()))
+        return self._noted(read_explanation(parse(self._gateways.send("POST", f"{_query(name)}/why", json=body).text)))
 
     def watch(
         self,

@@ -8,7 +8,6 @@ Nothing is written on a log that has lost what was acknowledged, as by a restore
 `consecutive`. Before any other, the producer's latest `seq` is read.
 """
 
-import json
 import uuid
 from collections.abc import Collection, Iterator, Mapping, Sequence, Set, Sized
 from dataclasses import dataclass, field
@@ -20,10 +19,10 @@ import httpx
 from .documents import LatestWrite, Position, Positions, SourceRows
 from .errors import Error, InDoubt, Refused, Unavailable
 from .gateways import Doubt, Gateways, segment
-from .parsing import parse
+from .parsing import dumps, parse
 
 Rows = Mapping[str, Collection[Sequence[Any]]]
-"""Rows by the name of their relation. A `json` column takes whatever `json.dumps` does."""
+"""Rows by the name of their relation. A `json` column takes whatever `json.dumps` does, and a `Decimal`."""
 Clears = Sequence[str | dict[str, Any]]
 """Names of relations, or such as `{"relation": "rule", "where": {"account": "acme"}}`."""
 TRANSACTION_BYTES = 256
@@ -380,4 +379,4 @@ def _positions(count: int, last: Position) -> list[Position]:
 
 def _members(document: Mapping[str, object]) -> bytes:
     """An object as JSON, less its braces."""
-    return json.dumps(document, ensure_ascii=False, separators=(",", ":"))[1:-1].encode()
+    return dumps(document)[1:-1]

@@ -22,7 +22,7 @@ import httpx
 from .errors import Error, Refused, Unavailable
 from .health import Gateway, Health
 from .history import Sightings
-from .parsing import parse
+from .parsing import dumps, parse
 
 FIRST_CONNECT_WITHIN = 0.6
 """Nothing can end a connection before it is made, so the first attempts are short. Each has so much longer."""
@@ -113,7 +113,7 @@ class Gateways:
 
     def examine(self, path: str, question: object) -> Any:
         """The answer to a question that changes nothing, and may take minutes."""
-        parts = {"json": question}
+        parts = {"content": dumps(question), "headers": {"Content-Type": "application/json"}}
         gateway, response = self._persist("POST", path, False, EXAMINED_WITHIN, parts, Doubt(), self.patience)
         self._health.release(gateway)
         return parse(response.text)

@@ -1,4 +1,4 @@
-"""JSON that is read in steps.
+"""JSON that keeps all of a number's digits, and is read in steps.
 
 `json.loads` lets no other thread run until it is done, and a lease would lapse over a long document. So the rows are
 read a few at a time, and then what is around them.
@@ -7,6 +7,7 @@ read a few at a time, and then what is around them.
 import json
 import re
 import secrets
+from decimal import Decimal
 from typing import Any
 
 AT_ONCE = 1 << 18
@@ -19,18 +20,45 @@ _STRING_OR_RUN = re.compile(rf"{_STRING}|(?<=[\[,]){_ROW}(?:,{_ROW}){{0,999}}")
 """A run is some flat arrays that follow one another in an array."""
 _RUN = secrets.token_hex(8)
 """A `meta` may have any name, but no writer knows this one."""
+_DECIMAL = re.compile(rf'"{_RUN}([^"]*)"')
+_INT_DIGITS = 640
+"""Python can always print an `int` of fewer."""
+
+
+def _number(text: str) -> float | int | Decimal:
+    """A `float` if that is written as the same number again, or else an `int` or a `Decimal`."""
+    rounded, exact = float(text), Decimal(text)
+    if Decimal(repr(rounded)) == exact:
+        return rounded
+    return int(exact) if exact.adjusted() < _INT_DIGITS and exact == exact.to_integral_value() else exact
+
+
+def parse_at_once(text: str | bytes) -> Any:
+    """Reads a short document."""
+    return json.loads(text, parse_float=_number)
+
+
+def dumps(document: object) -> bytes:
+    """Writes a document, in which a `Decimal` is a number."""
+
+    def tag(value: object) -> str:
+        if isinstance(value, Decimal) and value.is_finite():
+            return f"{_RUN}{value}"
+        raise TypeError(f"Object of type {type(value).__name__} is not JSON serializable")
+
+    return _DECIMAL.sub(r"\1", json.dumps(document, ensure_ascii=False, separators=(",", ":"), default=tag)).encode()
 
 
 def parse(text: str) -> Any:
-    """Gives what `json.loads` does."""
+    """Reads a document."""
     if len(text) <= AT_ONCE:
-        return json.loads(text)
+        return parse_at_once(text)
     runs: list[list[Any]] = []
 
     def set_aside(found: re.Match[str]) -> str:
         if found[0].startswith('"'):
             return found[0]
-        runs.append(json.loads(f"[{found[0]}]"))
+        runs.append(parse_at_once(f"[{found[0]}]"))
         return f'{{"{_RUN}":{len(runs) - 1}}}'
 
     def put_back(value: Any) -> Any:
@@ -44,7 +72,7 @@ def parse(text: str) -> Any:
         return whole
 
     try:
-        return put_back(json.loads(_STRING_OR_RUN.sub(set_aside, text)))
+        return put_back(parse_at_once(_STRING_OR_RUN.sub(set_aside, text)))
     finally:
         # `put_back` refers to itself, and would keep the rows until cycles are next collected.
         runs.clear()

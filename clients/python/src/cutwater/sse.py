@@ -8,6 +8,8 @@ import json
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
+from .parsing import parse_at_once
+
 KINDS = "snapshot", "diff", "progress"
 """Those that have `changes`."""
 FRAGMENT_BYTES = 1 << 13
@@ -28,7 +30,7 @@ def fragments(chunks: Iterable[bytes]) -> Iterator[Fragment]:
     for line in _lines(chunks):
         if line.startswith(b"data:"):
             if len(text) >= FRAGMENT_BYTES and text.endswith(b"]") and kind in KINDS:
-                document = json.loads(text + b",null]}}}")
+                document = parse_at_once(text + b",null]}}}")
                 text = bytearray(b'{"changes":{%b:{%b:[null' % _unmark(document))
                 yield Fragment(kind, cursor, document, False)
             text += line[len(b"data:") :]
@@ -38,7 +40,7 @@ def fragments(chunks: Iterable[bytes]) -> Iterator[Fragment]:
             cursor = line[len(b"id:") :].strip().decode()
         elif not line and text:
             if kind in (*KINDS, "waiting", "error"):
-                document = json.loads(text)
+                document = parse_at_once(text)
                 _unmark(document)
                 yield Fragment(kind, cursor, document, True)
             kind, cursor, text = "", "", bytearray()

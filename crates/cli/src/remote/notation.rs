@@ -63,7 +63,7 @@ pub fn read_json_texts(row: &mut Row, json_columns: &[usize]) {
 }
 
 pub fn as_json(value: &Value) -> Option<Value> {
-    serde_json::from_str(value.as_str()?).ok()
+    cutwater_api::exact_json::from_slice(value.as_str()?.as_bytes()).ok()
 }
 
 pub fn show_row(relation: &str, row: &Row) -> String {

@@ -1,13 +1,6 @@
 //! `cutwater write`: appends transactions to a source.
 
-use std::{
-    fmt, io,
-    io::{BufReader, Write},
-    path::PathBuf,
-    sync::mpsc,
-    thread,
-    time::Duration,
-};
+use std::{fmt, io, io::Write, path::PathBuf, sync::mpsc, thread, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use cutwater_client::{Changes, Client, Error, Meta, Producer, Row, Subject, Transaction};
@@ -165,7 +158,7 @@ impl WriteRows {
             self.file.first().map(PathBuf::as_path),
             "give rows with --insert or --delete, or transactions with --file",
         )?;
-        Ok(serde_json::Deserializer::from_reader(BufReader::new(text)).into_iter())
+        Ok(cutwater_api::exact_json::transactions(text))
     }
 
     fn preview(&self) -> Result<()> {

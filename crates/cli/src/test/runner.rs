@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::Range, path::Path};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use cutwater_api::Changes as Transaction;
+use cutwater_api::{Changes as Transaction, exact_json};
 use cutwater_datalog::{Diagnostic, Diagnostics, File};
 use cutwater_plan::Column;
 use cutwater_rows::{Row, Sign};
@@ -93,7 +93,7 @@ impl<'a> Runner<'a> {
 
     fn write(&mut self, source: &str, file: &str) -> Result<()> {
         let file = read(&self.folder().join(file))?;
-        let transactions = serde_json::Deserializer::from_str(&file.text).into_iter::<Transaction>();
+        let transactions = exact_json::transactions::<Transaction>(file.text.as_bytes());
         transactions.zip(1..).try_for_each(|(transaction, number)| {
             let applied = transaction.map_err(Into::into).and_then(|it| self.sources.apply(self.network, source, &it));
             applied.with_context(|| format!("transaction {number}"))

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, anyhow, ensure};
-use cutwater_api::{Changes as Transaction, Clear};
+use cutwater_api::{Changes as Transaction, Clear, exact_json};
 use cutwater_plan::{Column, json};
 use cutwater_rows::{Changes, Row, Sign, Type, Value};
 use cutwater_topology::{Network, Output};
@@ -88,7 +88,7 @@ fn encode_for(
     let mut row = row.clone();
     for (column, value) in row.iter_mut().enumerate() {
         if relation.relation.json_columns.contains(&column) && !(value.is_null() && may_be_null(column)) {
-            *value = json::canonical(value.to_string().as_bytes())?.into();
+            *value = json::canonical(exact_json::to_string(value).as_bytes())?.into();
         }
     }
     encode(&relation.relation.name, columns, &row, may_be_null)
@@ -101,7 +101,8 @@ pub fn encode(
     row: &cutwater_api::Row,
     may_be_null: impl Fn(usize) -> bool,
 ) -> Result<Vec<u8>> {
-    let misfit = || anyhow!("{} is no row of {}", serde_json::Value::from(row.clone()), declaration(name, columns));
+    let misfit =
+        || anyhow!("{} is no row of {}", exact_json::to_string(&row.clone().into()), declaration(name, columns));
     ensure!(row.len() == columns.len(), misfit());
     let values = row.iter().zip(columns).enumerate().map(|(at, (value, column))| match column.kind {
         _ if value.is_null() && may_be_null(at) => Some(Value::NULL),
