@@ -67,6 +67,7 @@ class Kafka:
 
     By broker, `leaders` has whom it takes for each partition's leader, with the epoch; `ends` the high watermarks
     that it knows; and `listed` the brokers that it names. Those in `away` close a connection at any request.
+    Each partition says that it begins at `start`.
     """
 
     def __init__(self, *leaders: int) -> None:
@@ -76,6 +77,7 @@ class Kafka:
         self.listed: dict[int, tuple[int, ...]] = dict.fromkeys(BROKERS, BROKERS)
         self.away: set[int] = set()
         self.group_error = 0
+        self.start = 0
         for broker in BROKERS:
             listener = socket.create_server(("127.0.0.1", PORT + 80 + broker))
             threading.Thread(target=self._accept, args=(listener, broker), daemon=True).start()
@@ -142,7 +144,7 @@ class Kafka:
             return pack("ihi", 0, 0, 0) + topic + self._fetch(broker, body, asked)
         for number, time in asked:
             error = NOT_LEADER * (self.leaders[broker][number][0] != broker)
-            topic += pack("ihqq", number, error, -1, self.ends[broker][number] * (time == -1))
+            topic += pack("ihqq", number, error, -1, self.ends[broker][number] if time == -1 else self.start)
         return pack("i", 0) + topic
 
     def _fetch(self, broker: int, body: bytes, asked: list[tuple[int, ...]]) -> bytes:

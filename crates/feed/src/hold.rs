@@ -8,6 +8,7 @@ use std::{
     thread,
 };
 
+use cutwater_api::Clear;
 use cutwater_client::{Client, Error, ErrorCode};
 use serde::{Deserialize, de::IgnoredAny};
 
@@ -25,12 +26,12 @@ const PAGE_TRANSACTIONS: u64 = 16;
 struct Outline {
     producer: Option<String>,
     continued: bool,
-    clear: Vec<String>,
+    clear: Vec<Clear>,
     delete: BTreeMap<String, IgnoredAny>,
     insert: BTreeMap<String, IgnoredAny>,
 }
 
-/// Those of the hold whose latest part is at this position. One that somebody else has cleared since has no part left.
+/// Those of the hold whose latest part is at this position. One that somebody else has emptied since has no part left.
 pub(crate) fn partial_relations(client: &Client, source: &str, mut position: u64) -> Result<BTreeSet<String>, Error> {
     let (mut partial, mut cleared, mut step) = (BTreeSet::new(), BTreeSet::new(), PAGE_TRANSACTIONS);
     while position > 0 && step > 0 {
@@ -50,9 +51,9 @@ pub(crate) fn partial_relations(client: &Client, source: &str, mut position: u64
         }
         for Outline { producer, continued, clear, delete, insert } in page.into_iter().rev() {
             if producer.as_deref() != Some(PRODUCER) {
-                cleared.extend(clear);
+                cleared.extend(clear.into_iter().filter(|it| matches!(it, Clear::Whole(_))).map(relation_of));
             } else if continued {
-                let changed = clear.into_iter().chain(delete.into_keys()).chain(insert.into_keys());
+                let changed = clear.into_iter().map(relation_of).chain(delete.into_keys()).chain(insert.into_keys());
                 partial.extend(changed.filter(|name| !cleared.contains(name)));
             } else {
                 return Ok(partial);
@@ -61,4 +62,9 @@ pub(crate) fn partial_relations(client: &Client, source: &str, mut position: u64
         position = after;
     }
     Ok(partial)
+}
+
+fn relation_of(clear: Clear) -> String {
+    let (Clear::Whole(relation) | Clear::Where { relation, .. }) = clear;
+    relation
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use cutwater_api::{Row, status};
+use cutwater_api::{Row, exact_json, status};
 use cutwater_client::Client;
 use cutwater_plan::json;
 use serde_json::Value;
@@ -48,6 +48,14 @@ pub enum ColumnType {
     Json,
 }
 
+/// A restore has undone the revision that added it.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the relation `{0}` has lost a column, as in a restore, and the feed waits for it. `apply` the network file that has \
+     it, or restart the feed to go on without"
+)]
+pub(crate) struct LostColumn(String);
+
 impl Relation {
     /// Asks the cluster for a source's relations.
     pub fn list(client: &Client, source: &str) -> Result<Vec<Relation>, cutwater_client::Error> {
@@ -63,18 +71,27 @@ impl Relation {
     }
 
     /// The relations, less the columns that they have gained since they were first seen. `widths` remembers that, by name.
-    pub(crate) fn narrow(relations: &[Relation], widths: &mut BTreeMap<String, usize>) -> Vec<Relation> {
+    /// It fails if one that is `fed` has fewer, as its rows would get defaults when the columns return.
+    pub(crate) fn narrow(
+        relations: &[Relation],
+        fed: &[&str],
+        widths: &mut BTreeMap<String, usize>,
+    ) -> Result<Vec<Relation>, LostColumn> {
         let mut relations = relations.to_vec();
         for Relation { name, columns, .. } in &mut relations {
-            columns.truncate(*widths.entry(name.clone()).or_insert(columns.len()));
+            let width = *widths.entry(name.clone()).or_insert(columns.len());
+            if columns.len() < width && fed.contains(&&**name) {
+                return Err(LostColumn(name.clone()));
+            }
+            columns.truncate(width);
         }
-        relations
+        Ok(relations)
     }
 
     fn new(status::Relation { name, columns, key, defaults }: status::Relation) -> Relation {
         let column = |status::Column { name, r#type }| {
             let (kind, default) = match (&*r#type, defaults.get(&name)) {
-                ("json", default) => (ColumnType::Json, default.map(|value| value.to_string().into())),
+                ("json", default) => (ColumnType::Json, default.map(|value| exact_json::to_string(value).into())),
                 ("number", default) => (ColumnType::Number, default.cloned()),
                 (_, default) => (ColumnType::Symbol, default.cloned()),
             };

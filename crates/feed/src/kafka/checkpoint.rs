@@ -25,6 +25,9 @@ const LARGE_OFFSET: i64 = 999_999_999_999;
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Checkpoint {
     cluster: Option<String>,
+    /// The number of the latest snapshot that was [ordered](super::resume).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) order: Option<u32>,
     topics: BTreeMap<String, TopicOffsets>,
 }
 
@@ -115,7 +118,16 @@ impl Checkpoint {
             offsets: Vec::new(),
             packed: None,
         };
-        Checkpoint { cluster, topics: topics.iter().map(|(name, topic)| (name.clone(), unread(topic))).collect() }
+        Checkpoint {
+            cluster,
+            order: None,
+            topics: topics.iter().map(|(name, topic)| (name.clone(), unread(topic))).collect(),
+        }
+    }
+
+    /// The `order` of a stored checkpoint, whatever it is of.
+    pub(super) fn order_in(text: &str) -> Option<u32> {
+        serde_json::from_str::<Checkpoint>(text).ok()?.order
     }
 
     /// Reads a stored checkpoint, which must be of the same cluster, topics and relations.
@@ -177,13 +189,14 @@ impl Checkpoint {
     }
 
     /// The oldest witnesses go first, then the last of topics that have an id, then leases, which will count as lapsed,
-    /// and then what is known of keys and nulls, which will be taken on trust.
+    /// then the order, which will count as undone, and then what is known of keys and nulls, which will be taken on trust.
     fn shorten(&mut self) -> Option<()> {
         let most = self.topics.values_mut().map(|topic| &mut topic.earlier).max_by_key(|earlier| earlier.len())?;
         if !most.is_empty() {
             most.drain(..most.len().div_ceil(8));
         } else if self.topics.values_mut().filter(|it| it.id.is_some()).find_map(|it| it.witness.take()).is_none()
             && self.topics.values_mut().find_map(|topic| topic.lease.take()).is_none()
+            && self.order.take().is_none()
         {
             let topic =
                 self.topics.values_mut().find(|it| !it.spelling.is_empty() || !it.nulls.is_empty() || it.skipped)?;

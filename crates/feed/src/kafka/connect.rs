@@ -6,9 +6,9 @@ use std::{borrow::Cow, collections::BTreeMap};
 
 use anyhow::{Context, Result, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
+use cutwater_api::RawJson;
 use num_bigint::{BigInt, Sign};
 use serde::Deserialize;
-use serde_json::value::RawValue;
 
 /// What old versions of the converter write for a record without a key.
 pub(super) const NO_KEY: &[u8] = br#"{"schema":null,"payload":null}"#;
@@ -17,22 +17,24 @@ const DECIMAL: &str = "org.apache.kafka.connect.data.Decimal";
 const VARIABLE_DECIMAL: &str = "io.debezium.data.VariableScaleDecimal";
 /// Postgres's limit, which is the widest of the databases'. It bounds both a scale and the bytes.
 const DECIMAL_DIGITS: usize = 1 << 17;
+/// The digits of a value's decimals may come to so much, which is all that a row holds.
+const DECODED_BYTES: usize = 1 << 20;
 
 pub(super) struct Message<'a> {
-    payload: &'a RawValue,
+    payload: RawJson<'a>,
     schema: Option<Schema>,
 }
 
 /// A value within a [`Message`].
 #[derive(Clone, Copy)]
 pub(super) struct Datum<'a> {
-    json: &'a RawValue,
+    json: RawJson<'a>,
     schema: Option<&'a Schema>,
 }
 
 /// Those of an object.
 pub(super) struct Fields<'a> {
-    values: BTreeMap<String, &'a RawValue>,
+    values: BTreeMap<String, RawJson<'a>>,
     schema: Option<&'a Schema>,
 }
 
@@ -40,9 +42,9 @@ pub(super) struct Fields<'a> {
 #[serde(deny_unknown_fields)]
 struct Wrapped<'a> {
     #[serde(borrow)]
-    schema: &'a RawValue,
+    schema: RawJson<'a>,
     #[serde(borrow)]
-    payload: &'a RawValue,
+    payload: RawJson<'a>,
 }
 
 #[derive(Default, Deserialize)]
@@ -53,12 +55,28 @@ struct Schema {
     /// Its name within a struct.
     field: String,
     fields: Vec<Schema>,
+    /// Those of an array.
+    items: Option<Box<Schema>>,
+    /// Those of a map.
+    keys: Option<Box<Schema>>,
+    values: Option<Box<Schema>>,
     parameters: BTreeMap<String, String>,
+}
+
+impl Schema {
+    fn is_decimal(&self) -> bool {
+        matches!(self.name.as_deref(), Some(DECIMAL | VARIABLE_DECIMAL))
+    }
+
+    fn has_decimal(&self) -> bool {
+        let elements = [&self.items, &self.keys, &self.values].into_iter().flat_map(Option::as_deref);
+        self.is_decimal() || self.fields.iter().chain(elements).any(Schema::has_decimal)
+    }
 }
 
 impl<'a> Message<'a> {
     pub(super) fn parse(bytes: &'a [u8]) -> Result<Message<'a>> {
-        let whole: &RawValue = serde_json::from_slice(bytes)?;
+        let whole: RawJson<'_> = serde_json::from_slice(bytes)?;
         let is_schema = |it: &Wrapped<'_>| it.schema.get() == "null" || it.schema.get().starts_with('{');
         let wrapped = whole.get().starts_with('{').then(|| serde_json::from_str(whole.get()).ok());
         let Some(Wrapped { schema, payload }) = wrapped.flatten().filter(is_schema) else {
@@ -90,7 +108,7 @@ impl<'a> Datum<'a> {
 
     /// Whether its schema says so.
     pub(super) fn is_decimal(self) -> bool {
-        self.schema.is_some_and(|schema| matches!(schema.name.as_deref(), Some(DECIMAL | VARIABLE_DECIMAL)))
+        self.schema.is_some_and(Schema::is_decimal)
     }
 
     /// `None` unless it is an object.
@@ -100,11 +118,11 @@ impl<'a> Datum<'a> {
 
     /// The first element of an array, or else itself.
     pub(super) fn first(self) -> Datum<'a> {
-        let elements: Vec<&RawValue> = serde_json::from_str(self.json()).unwrap_or_default();
-        elements.first().map_or(self, |json| Datum { json, schema: None })
+        let elements: Vec<RawJson<'_>> = serde_json::from_str(self.json()).unwrap_or_default();
+        elements.first().map_or(self, |&json| Datum { json, schema: None })
     }
 
-    /// A string's content, a decimal's digits, or else its JSON.
+    /// A string's content, a decimal's digits, or else its JSON, in which each decimal is a number.
     pub(super) fn text(self) -> Result<Cow<'a, str>> {
         #[derive(Deserialize)]
         struct VariableDecimal {
@@ -122,15 +140,58 @@ impl<'a> Datum<'a> {
                 decimal(&value, scale)?.into()
             }
             _ if is_string => serde_json::from_str::<String>(json)?.into(),
-            _ => json.into(),
+            _ => self.with_decimals_decoded()?,
         })
+    }
+
+    /// All around them stays as it was written.
+    fn with_decimals_decoded(self) -> Result<Cow<'a, str>> {
+        let (json, mut decimals) = (self.json(), Vec::new());
+        self.find_decimals(&mut decimals)?;
+        // One that is written as a number needs no decoding.
+        if decimals.is_empty() || self.is_decimal() {
+            return Ok(json.into());
+        }
+        let start_of = |decimal: &Datum<'_>| decimal.json().as_ptr().addr() - json.as_ptr().addr();
+        decimals.sort_unstable_by_key(start_of);
+        let (mut text, mut copied) = (String::new(), 0);
+        for decimal in decimals {
+            text.extend([&json[copied..start_of(&decimal)], &decimal.text()?]);
+            copied = start_of(&decimal) + decimal.json().len();
+            ensure!(text.len() <= json.len() + DECODED_BYTES, "its decimals are too long");
+        }
+        Ok((text + &json[copied..]).into())
+    }
+
+    fn find_decimals(self, found: &mut Vec<Datum<'a>>) -> Result<()> {
+        let Some(schema) = self.schema.filter(|schema| schema.has_decimal() && !self.is_null()) else { return Ok(()) };
+        let mut search =
+            |json, schema: &'a Option<Box<Schema>>| Datum { json, schema: schema.as_deref() }.find_decimals(found);
+        let misfit = "the value does not fit its schema";
+        if schema.is_decimal() {
+            found.push(self);
+        } else if schema.items.is_some() {
+            for item in serde_json::from_str::<Vec<_>>(self.json()).context(misfit)? {
+                search(item, &schema.items)?;
+            }
+        } else if schema.values.is_none() {
+            self.fields().context(misfit)?.iter().try_for_each(|(_, field)| field.find_decimals(found))?;
+        } else if let Some(map) = self.fields() {
+            map.values.into_values().try_for_each(|value| search(value, &schema.values))?;
+        } else {
+            // A map whose keys are no strings is an array of pairs.
+            for (key, value) in serde_json::from_str::<Vec<_>>(self.json()).context(misfit)? {
+                search(key, &schema.keys).and_then(|()| search(value, &schema.values))?;
+            }
+        }
+        Ok(())
     }
 }
 
 impl<'a> Fields<'a> {
     pub(super) fn get(&self, name: &str) -> Option<Datum<'a>> {
         let schema = self.schema.and_then(|schema| schema.fields.iter().find(|it| it.field == name));
-        Some(Datum { json: self.values.get(name)?, schema })
+        Some(Datum { json: *self.values.get(name)?, schema })
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (&str, Datum<'a>)> {

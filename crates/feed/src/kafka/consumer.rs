@@ -27,7 +27,7 @@ use super::{
     boundary::{Offsets, Partition},
     connection::Connection,
     describe::{Description, configuration, describe},
-    headers::{Content, Header, Scan, Span},
+    headers::{Header, Scan, Span},
 };
 
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -245,10 +245,8 @@ impl Brokers {
             }
         };
         self.connections.insert(address, connection);
-        let mut headers = Header::parse_all(data.records.unwrap_or_default())?;
-        if headers.is_empty() {
-            headers.push(Header { offsets: offset..data.high_watermark, content: Content::Nothing });
-        }
+        // An answer without records shows nothing: a broker also gives it if a read from tiered storage takes too long.
+        let headers = Header::parse_all(data.records.unwrap_or_default())?;
         ensure!(headers.last().is_some_and(|last| last.offsets.end > offset), Behind);
         Ok(headers)
     }

@@ -50,15 +50,8 @@ pub(super) struct Header {
 #[derive(Clone, Copy)]
 pub(super) enum Content {
     Plain,
-    Transactional {
-        producer: i64,
-    },
-    Marker {
-        producer: i64,
-        aborts: bool,
-    },
-    /// It stands for the batches that have been removed from the end of a partition.
-    Nothing,
+    Transactional { producer: i64 },
+    Marker { producer: i64, aborts: bool },
 }
 
 /// Goes through one partition, and keeps what it has had to read ahead.
@@ -111,7 +104,6 @@ impl Scan {
                 self.close(producer, aborts);
                 Kind::Hidden
             }
-            Content::Nothing => Kind::Missing,
         };
         self.extend(offsets.end, kind);
     }

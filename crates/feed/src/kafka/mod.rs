@@ -22,6 +22,7 @@ mod continuity;
 mod debezium;
 mod describe;
 mod headers;
+mod resume;
 mod spelling;
 mod tombstones;
 mod topic;
@@ -43,6 +44,7 @@ use self::{
     checkpoint::Checkpoint,
     consumer::{Brokers, Polled, Reader, Unanswered, WARNING_INTERVAL, is_passing},
     continuity::{Unproven, Witness},
+    resume::{Attempts, Start},
     spelling::Spelling,
     tombstones::{Lapsed, Lease, Renewal},
     topic::{AmbiguousKey, Change, Topic},
@@ -83,14 +85,20 @@ pub struct Options {
 /// Feeds the source until there is an error that only the operator can mend. A lost connection is none.
 pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infallible> {
     let relations = Vec::from_iter(options.topics.iter().map(|(relation, _)| &**relation));
-    let (mut resnapshot, mut lapsed, mut has_begun) = (options.resnapshot, None, false);
-    let mut widths = BTreeMap::new();
+    let mut attempts = Attempts { is_snapshot_ordered: options.resnapshot, ..Attempts::default() };
+    let (mut widths, mut has_begun) = (BTreeMap::new(), false);
     loop {
         let mut sink = Sink::open_for_feed(client, source, &relations, || true)?;
-        let narrowed = Relation::narrow(sink.relations(), &mut widths);
+        let Ok(narrowed) = Relation::narrow(sink.relations(), &relations, &mut widths) else {
+            client = sink.close()?;
+            while let Err(lost) = Relation::narrow(&Relation::list(&client, source)?, &relations, &mut widths) {
+                tracing::warn!("{lost}");
+                thread::sleep(CHECK_INTERVAL);
+            }
+            continue;
+        };
         let error = loop {
-            let Err(error) =
-                Feed::start(&mut sink, &narrowed, options, resnapshot, lapsed.clone()).and_then(Feed::stream);
+            let Err(error) = Feed::start(&mut sink, &narrowed, options, &mut attempts).and_then(Feed::stream);
             // The brokers have then answered once, so the options are right.
             has_begun |= is_passing(&error);
             if !(error.is::<Unanswered>() && has_begun) {
@@ -102,11 +110,8 @@ pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infall
         if sink.is_held() {
             tracing::warn!("the source has part of a change, and stays as it was until this feed goes on");
         }
-        let is_snapshot = sink.checkpoint().is_none();
-        let is_doubt = error.is::<Unproven>() || (error.is::<Lapsed>() && !is_snapshot);
+        let is_doubt = error.is::<Unproven>() || (error.is::<Lapsed>() && !resume::is_snapshot(&sink));
         let reads_again = is_doubt || matches!(error.downcast_ref(), Some(SinkError::BecameAlone));
-        // The operator has allowed one snapshot to lose expired records. A restore may have undone that one.
-        resnapshot = if reads_again { is_snapshot } else { options.resnapshot };
         client = sink.close()?;
         ensure!(
             is_doubt || !error.is::<Lapsed>(),
@@ -116,12 +121,13 @@ pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infall
             return Err(error);
         }
         tracing::warn!("beginning again: {error}");
-        (lapsed, has_begun) = (error.downcast().ok(), true);
+        (attempts.lapsed, has_begun) = (error.downcast().ok(), true);
     }
 }
 
 struct Feed<'a> {
     sink: &'a mut Sink,
+    attempts: &'a mut Attempts,
     brokers: Brokers,
     /// By their names.
     topics: BTreeMap<String, Topic>,
@@ -159,26 +165,21 @@ impl<'a> Feed<'a> {
         sink: &'a mut Sink,
         relations: &[Relation],
         options: &Options,
-        resnapshot: bool,
-        lapsed: Option<Lapsed>,
+        attempts: &'a mut Attempts,
     ) -> Result<Self> {
         let topics = Topic::map_all(relations, options)?;
         let brokers = Brokers::connect(options)?;
         let mut given = Checkpoint::new(brokers.cluster_id()?, &topics);
-        let resumed = match sink.checkpoint().filter(|_| !resnapshot) {
-            Some(text) => {
-                let mut stored = given.resumed(text)?;
-                let doubt = stored.adopt_options(&topics).err().or(lapsed.map(Into::into));
-                resume(&brokers, &topics, stored, sink.is_held(), doubt)?
+        let (is_snapshot, unasked) = match attempts.choose_start(sink, &brokers, &topics, &given)? {
+            Start::Resumed(stored) => {
+                given = stored;
+                (false, None)
             }
-            None => None,
+            Start::Snapshot(unasked) => {
+                topics.keys().try_for_each(|name| given.update(name, brokers.describe(name)?))?;
+                (true, unasked)
+            }
         };
-        let is_snapshot = resumed.is_none();
-        if let Some(resumed) = resumed {
-            given = resumed;
-        } else {
-            topics.keys().try_for_each(|name| given.update(name, brokers.describe(name)?))?;
-        }
         for (name, topic) in &topics {
             let retention = retention(&brokers, name, topic)?;
             let limited = Lease::limited(given.topic(name).lease, retention);
@@ -196,7 +197,8 @@ impl<'a> Feed<'a> {
         }
         // This comes after all that can fail, as another attempt must find the checkpoint, and check it again.
         if is_snapshot {
-            sink.restart();
+            attempts.admit_snapshot(&mut given, unasked.as_ref())?;
+            resume::restart(sink, unasked.is_some());
             topics.values().for_each(|topic| sink.clear(&topic.relation));
         }
         let boundaries = Boundaries::new(given.offsets(), needed, options.split_transactions);
@@ -207,6 +209,7 @@ impl<'a> Feed<'a> {
         }
         Ok(Feed {
             sink,
+            attempts,
             brokers,
             topics,
             skip_bad_rows,
@@ -488,7 +491,7 @@ impl<'a> Feed<'a> {
         if !self.boundaries.is_boundary(&self.given.offsets()) {
             return Ok(());
         }
-        let (checkpoint, is_snapshot) = (self.given.to_json(), self.sink.checkpoint().is_none());
+        let (checkpoint, is_snapshot) = (self.given.to_json(), resume::is_snapshot(self.sink));
         if self.sink.checkpoint() != Some(&checkpoint) {
             // The sink would not mark this write as netted.
             ensure!(self.is_alone || is_snapshot || !self.sink.is_alone()?, SinkError::BecameAlone);
@@ -497,6 +500,7 @@ impl<'a> Feed<'a> {
         }
         if is_snapshot {
             tracing::info!(position = self.sink.flush()?, "the snapshot is written");
+            (self.attempts.is_snapshot_ordered, self.attempts.lapsed) = (false, None);
             self.is_alone = self.sink.is_alone()?;
         }
         Ok(())
@@ -522,39 +526,4 @@ impl<'a> Feed<'a> {
 /// For how long the topic keeps tombstones, if it removes them and they could delete a row.
 fn retention(brokers: &Brokers, name: &str, topic: &Topic) -> Result<Option<u64>> {
     Ok(if topic.relation.has_key_columns() { tombstones::retention(&brokers.configuration(name)?) } else { None })
-}
-
-/// Gives the checkpoint to go on from, or `None` if there must be a snapshot, and that would lose no record.
-fn resume(
-    brokers: &Brokers,
-    topics: &BTreeMap<String, Topic>,
-    mut stored: Checkpoint,
-    is_held: bool,
-    mut doubt: Option<anyhow::Error>,
-) -> Result<Option<Checkpoint>> {
-    let mut has_expired = false;
-    for name in topics.keys() {
-        let (description, known) = (brokers.describe(name)?, stored.topic(name));
-        match continuity::check(brokers, name, known, &description, None) {
-            Err(error) => doubt = Some(error.downcast::<Unproven>()?.into()),
-            // A witness does not vouch for the parts that were written after it.
-            Ok(()) if is_held && (known.id.is_none() || description.id.is_none()) => {
-                doubt = Some(Unproven(name.clone()).into())
-            }
-            Ok(()) => {}
-        }
-        stored.update(name, description)?;
-        let kept = continuity::check_offsets(brokers, name, &stored.topic(name).offsets)?;
-        has_expired |= kept.iter().any(|kept| kept.start > 0);
-        if doubt.is_none() {
-            continuity::check_history(brokers, name, stored.topic(name), &kept)?;
-        }
-    }
-    let Some(doubt) = doubt else { return Ok(Some(stored)) };
-    ensure!(
-        !has_expired,
-        "{doubt}, and a snapshot would lack the records that have expired; to take one, {RESNAPSHOT}"
-    );
-    tracing::warn!("taking a snapshot: {doubt}");
-    Ok(None)
 }

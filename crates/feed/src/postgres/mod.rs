@@ -39,7 +39,7 @@ use self::{
     table::Table,
     turn::{CutOff, Turn},
 };
-use crate::{ColumnType, PRODUCER, Relation, Sink, SinkError, sink::retry};
+use crate::{ColumnType, PRODUCER, Relation, Sink, SinkError, schema::LostColumn, sink::retry};
 
 /// The pause before connecting again.
 const RECONNECT_AFTER: Duration = Duration::from_millis(500);
@@ -78,7 +78,7 @@ impl Options {
 struct Attempts {
     /// Whether a feed of this source ever has, in any process. Until then, a failure is taken for a mistake in the options.
     has_connected: bool,
-    /// Whether `--resnapshot` has yet to be done, or a snapshot for the sake of [`LargeValues`].
+    /// Whether `--resnapshot` has yet to be done, or a snapshot for the sake of [`LargeValues`] or of a [`LostColumn`].
     is_snapshot_ordered: bool,
     /// Whether the slot has proved useless, which the catalog need not show.
     is_slot_spoilt: bool,
@@ -86,6 +86,8 @@ struct Attempts {
     broken_snapshots: u32,
     /// How many columns of each relation are fed. A revision may add more.
     widths: BTreeMap<String, usize>,
+    /// Whether a relation was last seen with fewer. The feed then opens no sink, whose writes would be heartbeats.
+    lacks_column: bool,
     has_had_session: bool,
     /// By the names of the relations.
     large_values: BTreeMap<String, LargeValues>,
@@ -96,10 +98,10 @@ pub fn run(client: Client, source: &str, options: &Options) -> Result<Infallible
     let conninfo = Conninfo::parse(&options.database)?;
     let has_connected = retry(|| client.producer_state(source, PRODUCER))?.is_some();
     let mut attempts = Attempts { has_connected, is_snapshot_ordered: options.resnapshot, ..Attempts::default() };
-    let relations = Relation::narrow(&Relation::list(&client, source)?, &mut attempts.widths);
+    let relations = Relation::narrow(&Relation::list(&client, source)?, &options.relations(), &mut attempts.widths)?;
     loop {
         let mut turn = Turn::new(&client, source, &options.slot);
-        let error = match connect(&conninfo, &relations, options, &mut attempts, &mut turn) {
+        let error = match connect(&conninfo, (&client, source), &relations, options, &mut attempts, &mut turn) {
             Ok((replication, mut sink)) => {
                 let Err(error) = Session::open(&mut sink, replication, &conninfo, options, &mut attempts, turn)
                     .and_then(Session::run);
@@ -128,6 +130,7 @@ pub fn run(client: Client, source: &str, options: &Options) -> Result<Infallible
 /// Opens the connection for the slot, waits for its turn at that, and opens the sink.
 fn connect(
     conninfo: &Conninfo,
+    (client, source): (&Client, &str),
     relations: &[Relation],
     options: &Options,
     attempts: &mut Attempts,
@@ -141,6 +144,10 @@ fn connect(
     find_lsn_relation(relations, options)?;
     Table::map_all(&mut replication, relations, options)?;
     attempts.has_connected = true;
+    if attempts.lacks_column {
+        Relation::narrow(&Relation::list(client, source)?, &options.relations(), &mut attempts.widths)?;
+        attempts.lacks_column = false;
+    }
     let sink = turn.take(&mut replication, &options.relations())?;
     Ok((replication, sink))
 }
@@ -164,7 +171,8 @@ impl Attempts {
             self.widths.clear();
         }
         loop {
-            let tables = Table::map_all(sql, &Relation::narrow(sink.relations(), &mut self.widths), options)?;
+            let relations = Relation::narrow(sink.relations(), &options.relations(), &mut self.widths)?;
+            let tables = Table::map_all(sql, &relations, options)?;
             let unknown = tables.iter().filter(|table| checkpoint.as_ref().is_some_and(|it| !it.has_table(table)));
             let mut gained = sink.relations().iter().filter(|it| it.columns.len() > self.widths[&it.name]);
             match gained.find(|it| unknown.clone().any(|table| table.relation.name == it.name)) {
@@ -176,8 +184,8 @@ impl Attempts {
 
     /// Whether a new session may do better than the one that has ended with this error.
     fn should_retry(&mut self, error: &anyhow::Error) -> bool {
-        if error.is::<Unlogged>() {
-            self.is_snapshot_ordered = true;
+        if error.is::<Unlogged>() || error.is::<LostColumn>() {
+            (self.is_snapshot_ordered, self.lacks_column) = (true, error.is::<LostColumn>());
             return true;
         }
         if error.is::<Diverged>() || spoils_slot(error) {
