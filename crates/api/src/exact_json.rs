@@ -9,7 +9,7 @@ use std::{
 };
 
 use serde::{
-    Deserialize, Serialize, Serializer,
+    Serialize, Serializer,
     de::{DeserializeOwned, IgnoredAny},
     ser::Error,
 };
@@ -34,7 +34,7 @@ pub fn from_slice<T: DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
 }
 
 /// Reads transactions that follow one another, each as soon as it has come.
-pub fn transactions<T: for<'de> Deserialize<'de>>(json: impl Read) -> impl Iterator<Item = serde_json::Result<T>> {
+pub fn transactions<T: DeserializeOwned>(json: impl Read) -> impl Iterator<Item = serde_json::Result<T>> {
     serde_json::Deserializer::from_reader(BufReader::new(Tagger::new(BufReader::new(json), true))).into_iter()
 }
 
@@ -168,6 +168,9 @@ fn is_long(number: &[u8]) -> bool {
             .trim_matches('0')
             .to_owned()
     };
+    if number.len() <= f64::DIGITS as usize && !number.iter().any(|byte| byte.eq_ignore_ascii_case(&b'e')) {
+        return false;
+    }
     match serde_json::from_slice::<serde_json::Number>(number) {
         Ok(read) => read.is_f64() && digits(read.to_string().as_bytes()) != digits(number),
         Err(_) => serde_json::from_slice::<IgnoredAny>(number).is_ok(),

@@ -339,7 +339,7 @@ impl Client {
     pub fn transactions<T: DeserializeOwned>(&self, source: &str, after: u64, limit: u64) -> Result<Vec<T>, Error> {
         let page = |request: RequestBuilder| request.query(&[("after", after), ("limit", limit)]);
         let lines = self.call(Method::GET, &["sources", source, "transactions"], page)?;
-        Ok(serde_json::Deserializer::from_slice(&lines).into_iter().collect::<Result<_, _>>()?)
+        Ok(exact_json::transactions(&*lines).collect::<Result<_, _>>()?)
     }
 
     /// Tells a source that its writer is alive, by an empty transaction. From then on the source is stale if it falls silent.

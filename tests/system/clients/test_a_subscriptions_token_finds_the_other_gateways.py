@@ -24,7 +24,19 @@ def test_a_subscriptions_token_finds_the_other_gateways(trigger, reader):
         if reader == "sink":
             receiver = Receiver()
             events = receiver.events
-            Command(cluster.binary, "sink", "http", "s", "--to", receiver.url, "--url", url, "--token", token, environment={})
+            Command(
+                cluster.binary,
+                "sink",
+                "http",
+                "s",
+                "--to",
+                receiver.url,
+                "--url",
+                url,
+                "--token",
+                token,
+                environment={},
+            )
         else:
             events, stream = [], Client(url, token, timeout=math.inf).subscribe("s")
             threading.Thread(target=lambda: [events.append(event) for event in stream], daemon=True).start()

@@ -39,7 +39,9 @@ def test_a_decimal_within_a_document_is_not_left_in_base_64():
     kafka = Kafka(1)
     for id, (schema, value, _) in enumerate(CASES):
         fields = [{"type": "int32", "field": "id"}, schema | {"field": "doc"}, schema | {"field": "text"}]
-        kafka.send(None, {"schema": {"type": "struct", "fields": fields}, "payload": dict(id=id, doc=value, text=value)})
+        kafka.send(
+            None, {"schema": {"type": "struct", "fields": fields}, "payload": dict(id=id, doc=value, text=value)}
+        )
     with Cluster(network("item(id: number, doc: json, text: symbol)")) as cluster, KafkaFeed(cluster) as feed:
         assert wait_for(lambda: rows(cluster, "item")), feed.log()
         found = [(json.loads(doc), text) for _, doc, text in rows(cluster, "item")]

@@ -1,4 +1,4 @@
-"""A snapshot deletes the rows whose records have expired. A Kafka feed takes such a one only once for each `--resnapshot`."""
+"""A snapshot deletes the rows whose records have expired. A Kafka feed takes one such for each `--resnapshot`."""
 
 import pytest
 from harness import Cluster, eventually, network, rows, wait_for
@@ -60,7 +60,7 @@ def test_an_undone_snapshot_is_taken_again_unless_more_has_expired(start):
     "flags, start", [([], 1), ([], 0), (["--resnapshot"], 1)], ids=["trigger", "none-expired", "ordered"]
 )
 def test_an_unasked_snapshot_that_is_broken_off_loses_no_expired_rows(flags, start):
-    """Another `--null` causes the snapshot. It is of several writes, and stops at its last record, which does not fit."""
+    """Another `--null` causes the snapshot. It is of several writes, and stops at a bad last record."""
 
     def ids():
         return [id for id, _ in rows(cluster, "item")]

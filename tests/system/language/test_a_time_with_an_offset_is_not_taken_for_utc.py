@@ -20,7 +20,9 @@ FILES = {
 
 @pytest.mark.parametrize("command", ["eval", "test"])
 @pytest.mark.bug(1033)
-@pytest.mark.parametrize("time", ["10:30:00.250+01:00", "10:30:00+01:00", "04:30:00.250-05:00", "09:30:00Z", "09:30:00"])
+@pytest.mark.parametrize(
+    "time", ["10:30:00.250+01:00", "10:30:00+01:00", "04:30:00.250-05:00", "09:30:00Z", "09:30:00"]
+)
 def test_a_time_with_an_offset_is_not_taken_for_utc(time, command, tmp_path):
     time = f"2027-01-04T{time}"
     case = f"load .\ncase a grant lasts until ten\nat {time}\nexpect live\n    live(ann)\n"

@@ -46,7 +46,9 @@ def test_an_account_of_600_instances_fits_the_default_memory():
     account = pages((r"10\.0\.1\.0/24", "10.0.0.0/20"))
     for n in range(600):
         host = f"{2 + n // 200}.{4 + n % 200}"
-        account["instances"]["Reservations"].append({"Instances": [{"InstanceId": f"i-{n}", "State": {"Name": "running"}}]})
+        account["instances"]["Reservations"].append(
+            {"Instances": [{"InstanceId": f"i-{n}", "State": {"Name": "running"}}]}
+        )
         address = {"PrivateIpAddress": f"10.0.{host}", "Association": {"PublicIp": f"198.18.{host}"}}
         interface = {"NetworkInterfaceId": f"eni-{n}", "SubnetId": "subnet-1", "Attachment": {"InstanceId": f"i-{n}"}}
         interface |= {"Groups": [{"GroupId": "sg-db"}], "PrivateIpAddresses": [address]}

@@ -33,7 +33,7 @@ def _number(text: str) -> float | int | Decimal:
     return int(exact) if exact.adjusted() < _INT_DIGITS and exact == exact.to_integral_value() else exact
 
 
-def parse_at_once(text: str | bytes) -> Any:
+def parse_at_once(text: str | bytes | bytearray) -> Any:
     """Reads a short document."""
     return json.loads(text, parse_float=_number)
 
