@@ -176,6 +176,9 @@ impl<'a> Feed<'a> {
                 (false, None)
             }
             Start::Snapshot(unasked) => {
+                if let Some(why) = &unasked {
+                    tracing::warn!("taking a snapshot, unless records have expired: {why}");
+                }
                 topics.keys().try_for_each(|name| given.update(name, brokers.describe(name)?))?;
                 (true, unasked)
             }

@@ -105,7 +105,6 @@ impl Attempts {
                 start.offsets().iter().all(|(partition, &offset)| offset <= offset_in(&self.allowed_starts, partition)),
                 "{why}, and a snapshot would lack the records that have expired; to take one, {RESNAPSHOT}"
             );
-            tracing::warn!("taking a snapshot: {why}");
         } else if self.is_snapshot_ordered {
             (self.order, self.allowed_starts) = (Some(fastrand::u32(..)), start.offsets());
         }
