@@ -17,6 +17,7 @@ const ESCAPE_QUOTE_OR_NUMBER = /\\.|"|-?\d+(?:\.\d+)?(?:[eE][+-]?\d+)?/g;
 const NUMBER = /^-?(?:0|[1-9]\d*)(?:\.\d+)?(?:[eE][+-]?\d+)?$/;
 /** A `meta` may have any name, but no writer knows this one. */
 const TAG = `$${Math.random().toString(36).slice(2)}`;
+const TAGGED = new RegExp(`\\{"\\${TAG}":"([^"]*)"\\}`, "g");
 const RUN = `${TAG}s`;
 
 /** So many characters take a few milliseconds. */
@@ -36,10 +37,9 @@ export class LongNumber {
     return Number(this.text);
   }
 
-  toJSON(): unknown {
-    const { rawJSON } = JSON as { rawJSON?: (text: string) => unknown };
-    if (!rawJSON) throw new TypeError(`this JSON.stringify would round ${this.text}; use its text or its valueOf()`);
-    return rawJSON(this.text);
+  /** `JSON.stringify` cannot write all its digits as a number, so that writes a string. The client writes the number. */
+  toJSON(): string {
+    return this.text;
   }
 }
 
@@ -132,11 +132,19 @@ function hasMeta(text: string): boolean {
   return text.includes('"meta":');
 }
 
-/** Whether it could be written again from a `number`. */
+/** Whether a `number` prints as the same, and it is no integer that needs a `bigint`. */
 function fitsNumber(token: string): boolean {
   const digits = (text: string) => /[1-9](?:\d*[1-9])?/.exec(text.replace(/[eE].*|\./g, ""))?.[0];
   const number = Number(token);
-  return (Number.isSafeInteger(number) || !Number.isInteger(number)) && digits(String(number)) === digits(token);
+  return (Number.isSafeInteger(number) || /[.eE]/.test(token)) && digits(String(number)) === digits(token);
+}
+
+/** As `JSON.stringify`, but a `LongNumber` is a number. */
+export function stringify(document: object): string {
+  function tag(this: Record<string, unknown>, name: string, value: unknown): unknown {
+    return this[name] instanceof LongNumber ? { [TAG]: value } : value;
+  }
+  return JSON.stringify(document, tag).replace(TAGGED, "$1");
 }
 
 /** Writes one column of a source's row. What `JSON.stringify` would turn into `null` or `{}` is an error. */

@@ -2,7 +2,7 @@
 
 import type { Json, Meta, Positions } from "./documents.js";
 import type { Sightings } from "./history.js";
-import { stringifyCell } from "./json.js";
+import { stringify, stringifyCell } from "./json.js";
 
 /** Such as an array or a set. An iterator or a cursor is none, as it can be read only once. */
 export type Collection<Item> = Iterable<Item> & ({ readonly length: number } | { readonly size: number });
@@ -56,7 +56,7 @@ export function encode(transaction: Transaction, sightings: Sightings): Encoded 
   const history =
     (Object.keys(followed).length > 0 && (transaction.history || sightings.historyOf(followed))) || undefined;
   const clear = transaction.clear?.length ? `"clear":[${transaction.clear.map(encodeClear).join()}]` : "";
-  const front = [JSON.stringify({ meta, alone }).slice(1, -1), clear].filter(Boolean).join();
+  const front = [stringify({ meta, alone }).slice(1, -1), clear].filter(Boolean).join();
   const rows = `"delete":${encodeRelations(transaction.delete)},"insert":${encodeRelations(transaction.insert)}`;
   return {
     changes: front ? `${front},${rows}` : rows,

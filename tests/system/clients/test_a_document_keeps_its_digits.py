@@ -18,7 +18,7 @@ SCRIPT = f"""
 import {{ Client }} from {json.dumps(str(ROOT / "clients/typescript/dist/index.js"))};
 const client = new Client(process.argv[1], process.argv[2]);
 const {{ rows }} = await client.sourceRows("db", "grant");
-await client.producer("db").write({{ delete: {{ grant: rows }} }});
+await client.producer("db").write({{ delete: {{ grant: rows }}, meta: rows.find((row) => row[0])[0] }});
 """
 
 
@@ -40,6 +40,8 @@ def test_a_client_deletes_the_rows_that_it_has_read(cluster, language, padding):
         client.producer("db").write(delete={"grant": client.source_rows("db", "grant").rows})
     else:
         subprocess.run(["node", "--input-type=module", "-e", SCRIPT, url, token], check=True, timeout=60)
+        with cluster.open("operator", "GET", "/v1/sources/db/transactions?after=0&limit=100") as response:
+            assert f'"meta":{TERMS}' in response.read().decode()
     assert settled(cluster, "grant") == []
 
 
