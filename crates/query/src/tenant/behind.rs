@@ -2,7 +2,8 @@
 //!
 //! A tenant is behind while any of the watch's queries lacks its rows. The watch then has that tenant's rows of *all* its queries as of
 //! the last cut at which none did. Those are in the history, or else in the registry's gap answers. If they are in neither, as for a
-//! query that is younger than the gap, the watch has no event there and waits like any other.
+//! query that is younger than the gap, the watch has no event there and waits like any other. So it does if one of its queries does not
+//! say whose each row is, even if that query has no gap itself.
 //!
 //! An acknowledged cursor at which tenants are behind outlasts the history like any other. Its answers are saved as the history has them,
 //! and the gap answers from before its gaps are kept with it. The query for which a tenant is behind may fail or be deleted, so the answers of the
@@ -137,6 +138,15 @@ impl<'a> Past<'a> {
 
     /// The gaps of a partial watch: it has no event within those for all, and a tenant is behind within its own.
     pub(crate) fn gaps(self) -> StreamGaps {
+        let gaps = self.gaps_by_tenant();
+        if self.queries.iter().all(|&id| self.foremost.suspensions.column(id).is_some()) {
+            return gaps;
+        }
+        StreamGaps { all: gaps.any(), ..StreamGaps::default() }
+    }
+
+    /// The same for the queries that name tenants. It tells which rows a client at some cut can have.
+    fn gaps_by_tenant(self) -> StreamGaps {
         let mut distinct =
             Vec::from_iter(self.queries.iter().filter_map(|query| self.foremost.suspensions.gaps.get(query)));
         distinct.dedup();
@@ -166,7 +176,7 @@ impl<'a> Past<'a> {
 
     /// Who is behind at a cut.
     pub(crate) fn behind_at(self, cut: Cut) -> Behind {
-        let within = self.gaps().tenants.into_iter().filter(|(_, gaps)| gaps.contains(cut));
+        let within = self.gaps_by_tenant().tenants.into_iter().filter(|(_, gaps)| gaps.contains(cut));
         Behind(within.map(|(tenant, gaps)| (tenant, gaps.last_outside(cut))).collect())
     }
 
@@ -214,7 +224,7 @@ impl<'a> Past<'a> {
 
     /// Whether a client at a cut would need rows that the queries lack there.
     pub(crate) fn is_in_gap(self, cut: Cut, behind: &Behind) -> bool {
-        let gaps = self.gaps();
+        let gaps = self.gaps_by_tenant();
         let is_lacked = |tenant: &str| self.queries.iter().any(|&id| !self.has_rows(id, tenant, cut));
         gaps.all.contains(cut) || gaps.tenants_at(cut).iter().any(|it| !behind.0.contains_key(it) && is_lacked(it))
     }
@@ -231,6 +241,10 @@ impl<'a> Past<'a> {
         if self.queries.iter().any(|query| suspensions.answers.contains_key(query)) {
             let why = |query| suspensions.mixing(query).filter(|_| suspensions.answers.contains_key(&query));
             return self.queries.iter().enumerate().find_map(|(index, &query)| Some((index, why(query)?.to_owned())));
+        }
+        let mixing = |(index, &query)| Some((index, suspensions.mixing(query)?.to_owned()));
+        if let Some(found) = self.queries.iter().enumerate().find_map(mixing) {
+            return Some(found);
         }
         let before = since.previous();
         let lacks =
@@ -263,7 +277,7 @@ impl<'a> Past<'a> {
         let unknown = with_tenants().map(|id| &self.tenant.queries[id]).filter(|query| before < query.since);
         let saved = unknown.flat_map(|query| query.gap_answers.range(..before).map(|(&cut, _)| cut));
         // No answer is saved once its query has failed, but a client that has the query has those rows. One that is added needs them,
-        // so whether it has failed since makes no difference to its span.
+        // so whether it has failed since makes no difference to its span. Nor does a verdict count: that query comes back with a diff from those rows.
         let kept = &self.queries[..self.queries.len() - self.added];
         let client_has = |id: QueryId, cut| {
             let query = &self.tenant.queries[&id];

@@ -51,7 +51,7 @@ pub(crate) struct QueryText {
 pub(super) enum Tenancy {
     /// It keeps them apart, in these columns of its relations, and in this one of its answer.
     Apart(Preserved, usize),
-    /// It does not, in the rule that this names.
+    /// It does not, or its answer names none. This says so, and why.
     Mixed(String),
 }
 
@@ -67,7 +67,7 @@ pub(crate) struct CompiledQuery {
     pub(super) unread_views: Vec<ViewId>,
     /// Whether it may have texts that are in no own view: constants, computed ones, or those of a public view.
     pub(super) has_other_texts: bool,
-    /// Only the operator's can have any.
+    /// Only the operator's have one.
     pub(super) tenancy: Option<Arc<Tenancy>>,
 }
 
@@ -133,7 +133,7 @@ impl QueryText {
         let is_public = |view| matches!(network.views[view].audience, Audience::Public);
         Ok(CompiledQuery {
             has_other_texts: computes || rules.contains('"') || views.iter().any(is_public),
-            tenancy: tenancy.flatten().map(Arc::new),
+            tenancy: tenancy.map(Arc::new),
             instance,
             plan_bytes,
             views,
@@ -144,17 +144,17 @@ impl QueryText {
     }
 }
 
-/// That of a query, given the column that names the tenants in each view; `None` if its answer has no tenant's rows.
-fn tenancy(instance: &Instance, of_view: &dyn Fn(&str) -> Option<usize>) -> Option<Tenancy> {
+/// That of a query, given the column that names the tenants in each view.
+fn tenancy(instance: &Instance, of_view: &dyn Fn(&str) -> Option<usize>) -> Tenancy {
     let plan = instance.plan();
-    Some(match query_tenancy::columns(&plan, of_view) {
-        Ok(columns) => {
-            let of_answer = plan.outputs().find_map(|(answer, _)| columns.get(&answer).copied())?;
-            Tenancy::Apart(columns, of_answer)
-        }
+    match query_tenancy::columns(&plan, of_view) {
+        Ok(columns) => match plan.outputs().find_map(|(answer, _)| columns.get(&answer).copied()) {
+            Some(of_answer) => Tenancy::Apart(columns, of_answer),
+            None => Tenancy::Mixed("has no tenant in its answer, as it reads no view with a `tenant_column`".into()),
+        },
         Err(mixing) => {
             let (text, views) = (instance.text().join(), &instance.template.views);
             Tenancy::Mixed(format!("does not keep tenants apart {}", mixing.describe(&text, views, of_view)))
         }
-    })
+    }
 }
