@@ -4,7 +4,7 @@
 
 use cutwater_plan::{
     Plan, Relation,
-    goals::{ARGUMENTS, Goals},
+    goals::{ARGUMENTS, scanned_view},
 };
 
 use crate::{
@@ -22,7 +22,7 @@ pub fn has_parameters(text: &str) -> bool {
 
 /// Says so if each read of a query goes through all of some view.
 pub fn scan_warning(text: &str, plan: &Plan) -> Option<Diagnostic> {
-    let (view, files, mut report) = (Goals::of(plan)?.scanned?, [File::new("query", text)], Report::default());
+    let (view, files, mut report) = (scanned_view(plan)?, [File::new("query", text)], Report::default());
     let (first, _) = *syntax::parse(&files, &QUERY, &mut Report::default()).parameters.first()?;
     let problem = Problem::new(first.span, format!("no parameter narrows the rows that each read takes of `{view}`"));
     report.add(
