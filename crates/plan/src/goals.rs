@@ -2,6 +2,8 @@
 //!
 //! Each relation becomes a *procedure* for each set of columns with which it is asked for, and each rule passes what is known from left to right.
 //! These are the adornments of magic sets (Bancilhon et al., 1986). Within a recursion no computed value is asked for, so there are only so many goals.
+//!
+//! They may still be hundreds of times as large as their plan. So each step of writing them is [charged](Cost) before it is made.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +15,18 @@ pub const ARGUMENTS: &str = "(arguments)";
 /// Once a rule has been copied so often on average, further relations are asked for in full.
 const COPIES_PER_RULE: usize = 4;
 const FREE_COPIES: usize = 256;
+
+/// The work for which [`scanned_view`] looks: some hundredths of a second.
+const SCAN_WORK: usize = 1_000_000;
+
+/// What a step of writing goals is about to take.
+#[derive(Clone, Copy, Debug)]
+pub struct Cost {
+    /// The terms that it looks at or copies.
+    pub work: usize,
+    /// The memory that it adds.
+    pub bytes: usize,
+}
 
 /// All that a read of one query may do.
 #[derive(Debug)]
@@ -27,8 +41,6 @@ pub struct Goals {
     pub errors: Option<usize>,
     /// Each way in which a view is read.
     pub searches: Vec<Search>,
-    /// The name of a view of which the answer reads rows that no variable selects.
-    pub scanned: Option<String>,
 }
 
 /// Finds the rows of a relation that have given values in some columns.
@@ -84,7 +96,7 @@ pub enum Access {
 }
 
 /// A view, and the columns by which it is searched.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Search {
     /// Its place among the plan's inputs.
     pub input: usize,
@@ -100,49 +112,49 @@ impl Plan {
 }
 
 impl Goals {
-    /// Those of a query, if it has parameters.
-    pub fn of(plan: &Plan) -> Option<Goals> {
-        let (parameters, (answer, output)) = (plan.parameters()?.to_vec(), plan.outputs().next()?);
-        let (columns, procedures, searches) = (output.columns.clone(), Vec::new(), Vec::new());
-        let goals = Goals { parameters, columns, procedures, errors: None, searches, scanned: None };
-        let mut rules = BTreeMap::<_, (usize, Vec<_>)>::new();
-        for (number, stratum) in (1..).zip(&plan.strata) {
-            stratum
-                .rules
-                .iter()
-                .for_each(|rule| rules.entry(rule.head.relation).or_insert((number, Vec::new())).1.push(rule));
-        }
-        let copies_left = FREE_COPIES + COPIES_PER_RULE * plan.strata.iter().map(|it| it.rules.len()).sum::<usize>();
-        let (known, unwritten, called) = Default::default();
-        let mut writer = Writer { plan, rules, goals, known, unwritten, called, copies_left };
-        writer.write_all(answer);
-        let scanned = writer.goals.scanned.clone();
-        let errors = plan.errors.map(|errors| writer.write_all(errors));
+    /// Those of a query, if it has parameters. It stops at the first cost that `charge` refuses.
+    pub fn of<E>(plan: &Plan, charge: &mut dyn FnMut(Cost) -> Result<(), E>) -> Result<Option<Goals>, E> {
+        let Some((mut writer, answer)) = Writer::new(plan, charge) else { return Ok(None) };
+        writer.write_all(answer)?;
+        let errors = plan.errors.map(|errors| writer.write_all(errors)).transpose()?;
         let narrowed = narrowed(plan);
         while let Some((procedure, relation)) = writer.called.pop() {
             if narrowed.contains(&relation) && !writer.goals.procedures[procedure].key.is_empty() {
-                writer.goals.procedures[procedure].whole = Some(writer.write_all(relation));
+                writer.goals.procedures[procedure].whole = Some(writer.write_all(relation)?);
             }
         }
-        Some(Goals { errors, scanned, ..writer.goals })
+        Ok(Some(Goals { errors, ..writer.goals }))
     }
 
     /// About how much memory they take.
     pub fn bytes(&self) -> usize {
-        let step = |step: &Step| size_of::<Step>() + step.literal.size() * size_of::<Term>();
-        let clause =
-            |it: &Clause| size_of::<Clause>() + size_of_val(&*it.head) + it.steps.iter().map(step).sum::<usize>();
+        let clause = |it: &Clause| clause_bytes(&it.head, it.steps.iter().map(|step| &step.literal));
         size_of_val(&*self.procedures) + self.procedures.iter().flat_map(|it| &it.clauses).map(clause).sum::<usize>()
     }
+}
+
+/// The name of a view of which a query with parameters reads rows that no variable selects, as far as a little work finds one.
+pub fn scanned_view(plan: &Plan) -> Option<String> {
+    let mut left = SCAN_WORK;
+    let charge = &mut |cost: Cost| left.checked_sub(cost.work).map(|rest| left = rest).ok_or(());
+    let (mut writer, answer) = Writer::new(plan, charge)?;
+    _ = writer.write_all(answer);
+    writer.scanned
+}
+
+fn clause_bytes<'a>(head: &[Term], body: impl Iterator<Item = &'a Literal>) -> usize {
+    let steps = body.map(|literal| size_of::<Step>() + literal.size() * size_of::<Term>());
+    size_of::<Clause>() + size_of_val(head) + steps.sum::<usize>()
 }
 
 /// The relations of which each rule starts from the arguments, or from another of them.
 fn narrowed(plan: &Plan) -> BTreeSet<RelationId> {
     let mut narrowed = BTreeSet::new();
     for stratum in &plan.strata {
+        let own = BTreeSet::from_iter(&stratum.relations);
         let narrows = |literal: &Literal| {
             matches!(literal, &Literal::Present(Atom { relation, .. })
-                if plan.relations[relation.0].name == ARGUMENTS || narrowed.contains(&relation) || stratum.relations.contains(&relation))
+                if plan.relations[relation.0].name == ARGUMENTS || narrowed.contains(&relation) || own.contains(&relation))
         };
         if stratum.rules.iter().all(|rule| rule.body.is_empty() || rule.body.iter().any(narrows)) {
             narrowed.extend(&stratum.relations);
@@ -151,8 +163,11 @@ fn narrowed(plan: &Plan) -> BTreeSet<RelationId> {
     narrowed
 }
 
-struct Writer<'p> {
+struct Writer<'p, E> {
     plan: &'p Plan,
+    charge: &'p mut dyn FnMut(Cost) -> Result<(), E>,
+    /// In order.
+    inputs: Vec<RelationId>,
     /// By relation, with the number of its stratum.
     rules: BTreeMap<RelationId, (usize, Vec<&'p Rule>)>,
     goals: Goals,
@@ -162,17 +177,44 @@ struct Writer<'p> {
     /// Those that are called from a higher stratum.
     called: Vec<(usize, RelationId)>,
     copies_left: usize,
+    searches: BTreeMap<Search, usize>,
+    /// The first view that is searched by no variable.
+    scanned: Option<String>,
 }
 
-impl Writer<'_> {
+impl<'p, E> Writer<'p, E> {
+    /// One for a query that has parameters, and its answer.
+    fn new(plan: &'p Plan, charge: &'p mut dyn FnMut(Cost) -> Result<(), E>) -> Option<(Self, RelationId)> {
+        let (parameters, (answer, output)) = (plan.parameters()?.to_vec(), plan.outputs().next()?);
+        let (columns, procedures, searches) = (output.columns.clone(), Vec::new(), Vec::new());
+        let goals = Goals { parameters, columns, procedures, errors: None, searches };
+        let mut rules = BTreeMap::<_, (usize, Vec<_>)>::new();
+        for (number, stratum) in (1..).zip(&plan.strata) {
+            for rule in &stratum.rules {
+                rules.entry(rule.head.relation).or_insert((number, Vec::new())).1.push(rule);
+            }
+        }
+        let copies_left = FREE_COPIES + COPIES_PER_RULE * plan.strata.iter().map(|it| it.rules.len()).sum::<usize>();
+        let inputs = plan.inputs().map(|(id, _)| id).collect();
+        let (known, unwritten, called, searches, scanned) = Default::default();
+        Some((
+            Writer { plan, charge, inputs, rules, goals, known, unwritten, called, copies_left, searches, scanned },
+            answer,
+        ))
+    }
+
     /// The procedure for all of a relation, with all that it calls.
-    fn write_all(&mut self, relation: RelationId) -> usize {
+    fn write_all(&mut self, relation: RelationId) -> Result<usize, E> {
         let first = self.procedure(relation, Vec::new());
         while let Some((procedure, relation)) = self.unwritten.pop() {
             let rules = self.rules.get(&relation).map(|(_, rules)| rules.clone()).unwrap_or_default();
-            self.goals.procedures[procedure].clauses = rules.into_iter().map(|it| self.clause(it, procedure)).collect();
+            self.goals.procedures[procedure].clauses.reserve_exact(rules.len());
+            for rule in rules {
+                let clause = self.clause(rule, procedure)?;
+                self.goals.procedures[procedure].clauses.push(clause);
+            }
         }
-        first
+        Ok(first)
     }
 
     fn procedure(&mut self, relation: RelationId, mut key: Vec<usize>) -> usize {
@@ -199,16 +241,20 @@ impl Writer<'_> {
         })
     }
 
-    fn clause(&mut self, rule: &Rule, procedure: usize) -> Clause {
+    fn clause(&mut self, rule: &Rule, procedure: usize) -> Result<Clause, E> {
+        let (head, mut terms) = (&rule.head.terms, rule.body.iter().map(Literal::size).sum::<usize>());
+        (self.charge)(Cost { work: 1 + head.len() + terms, bytes: clause_bytes(head, rule.body.iter()) })?;
         let Procedure { stratum, key, .. } = &self.goals.procedures[procedure];
         let (stratum, given) = (*stratum, key.iter().map(|&column| rule.head.terms[column].clone()).collect());
         let mut bound = BTreeSet::from_iter(Atom { terms: given, ..rule.head }.variables());
         // Those that have come from the key or from a row.
         let (mut stored, mut left, mut steps) = (bound.clone(), Vec::from_iter(&rule.body), Vec::<Step>::new());
         while !left.is_empty() {
+            (self.charge)(Cost { work: left.len() + head.len() + terms, bytes: 0 })?;
             let ready = (0..left.len()).rev().filter_map(|at| Some((self.priority(left[at], &bound)?, at)));
             let (_, first_best) = ready.max_by_key(|&(priority, _)| priority).expect("a rule is grounded");
             let literal = left.remove(first_best).clone();
+            terms -= literal.size();
             let access = literal.atom().map(|atom| {
                 let is_recursive = self.rules.get(&atom.relation).is_some_and(|(other, _)| *other == stratum);
                 let access = self.access(atom, if is_recursive { &stored } else { &bound });
@@ -225,7 +271,7 @@ impl Writer<'_> {
         }
         let binds_head = |step: &Step| rule.head.variables().any(|variable| step.binds.contains(&variable));
         let settled = steps.iter().rposition(binds_head).map_or(0, |last| last + 1);
-        Clause { head: rule.head.terms.clone(), steps, settled, variables: rule.variables.len() }
+        Ok(Clause { head: head.clone(), steps, settled, variables: rule.variables.len() })
     }
 
     fn access(&mut self, atom: &Atom, known: &BTreeSet<Variable>) -> Access {
@@ -241,12 +287,12 @@ impl Writer<'_> {
             return Access::Call(self.procedure(atom.relation, key));
         }
         if name != clock::NAME && !atom.variables().any(|variable| known.contains(&variable)) {
-            self.goals.scanned.get_or_insert_with(|| name.clone());
+            self.scanned.get_or_insert_with(|| name.clone());
         }
-        let search = Search { input: self.plan.inputs().take_while(|&(id, _)| id != atom.relation).count(), key };
+        let search = Search { input: self.inputs.partition_point(|&id| id < atom.relation), key };
         let searches = &mut self.goals.searches;
-        Access::Search(searches.iter().position(|it| *it == search).unwrap_or_else(|| {
-            searches.push(search);
+        Access::Search(*self.searches.entry(search).or_insert_with_key(|search| {
+            searches.push(search.clone());
             searches.len() - 1
         }))
     }

@@ -7,7 +7,7 @@ use cutwater_datalog::{
     random::Case,
     reference::{Reference, Rows, owned},
 };
-use cutwater_plan::{Constant, goals::Goals};
+use cutwater_plan::{Constant, goals::scanned_view};
 use cutwater_rows::Row;
 use cutwater_tenant::{ReadError, ReadLimits};
 use fastrand::Rng;
@@ -234,9 +234,7 @@ fn the_deepest_read_needs_half_of_a_threads_stack() {
 
 #[test]
 fn a_view_that_no_parameter_narrows_is_named() {
-    let scanned = |body| {
-        Goals::of(&plan(&format!(".param p: symbol .decl a(x: symbol) .output a a(x) :- {body}."))).unwrap().scanned
-    };
+    let scanned = |body| scanned_view(&plan(&format!(".param p: symbol .decl a(x: symbol) .output a a(x) :- {body}.")));
     assert_eq!(scanned("link(y, x), link(p, y)"), None);
     assert_eq!(scanned("link(x, _), contains(p, x)").as_deref(), Some("link"));
 }

@@ -9,11 +9,14 @@ mod solver;
 mod words;
 
 use cutwater_engine::{
-    budget::{Meter, Metered},
+    budget::{Meter, Metered, Size},
     eval::store::TableId,
     views::Catalog,
 };
-use cutwater_plan::{Column, Plan, QueryId, RuleError, goals::Goals};
+use cutwater_plan::{
+    Column, Plan, QueryId, RuleError,
+    goals::{Cost, Goals},
+};
 use cutwater_rows::Value;
 use cutwater_store::table::IndexId;
 
@@ -65,7 +68,8 @@ pub enum ReadError {
 impl Prepared {
     /// Acquires the indexes that a plan needs, if that has parameters. `views` are those of its inputs.
     pub fn new(plan: &Plan, views: &[usize], catalog: &mut QueryCatalog, meter: &mut Meter) -> Metered<Option<Self>> {
-        let Some(goals) = Goals::of(plan) else { return Ok(None) };
+        let charge = &mut |Cost { work, bytes }| meter.spend(work).and_then(|()| meter.grow(Size::of_bytes(bytes)));
+        let Some(goals) = Goals::of(plan, charge)? else { return Ok(None) };
         let (inputs, mut targets) = (Vec::from_iter(plan.inputs()), Vec::new());
         for search in &goals.searches {
             let (view, (_, input)) = (views[search.input], inputs[search.input]);
