@@ -10,7 +10,7 @@ use cutwater_store::{
     },
 };
 use foldhash::fast::RandomState;
-use indexmap::IndexSet;
+use indexmap::IndexMap;
 use smallvec::SmallVec;
 
 /// Equal values have equal words.
@@ -27,14 +27,15 @@ pub(super) type Words = SmallVec<[Word; 4]>;
 
 pub(super) struct Texts<'t> {
     symbols: &'t Symbols,
-    foreign: IndexSet<Box<[u8]>, RandomState>,
+    /// Each with its digest, as any number of keys may have it.
+    foreign: IndexMap<Box<[u8]>, u32, RandomState>,
     /// The memory of those.
     pub bytes: usize,
 }
 
 impl<'t> Texts<'t> {
     pub fn new(symbols: &'t Symbols) -> Self {
-        Texts { symbols, foreign: IndexSet::default(), bytes: 0 }
+        Texts { symbols, foreign: IndexMap::default(), bytes: 0 }
     }
 
     pub fn word(&mut self, value: Value) -> Word {
@@ -46,7 +47,7 @@ impl<'t> Texts<'t> {
             Some(word) => Word::Symbol(word),
             None => Word::Foreign(self.foreign.get_index_of(text).unwrap_or_else(|| {
                 self.bytes += 2 * Symbols::bytes_of(0) + text.len();
-                self.foreign.insert_full(text.into()).0
+                self.foreign.insert_full(text.into(), digest(text)).0
             }) as u32),
         }
     }
@@ -56,7 +57,7 @@ impl<'t> Texts<'t> {
         key.iter().fold(0, |hash, &word| match word {
             Word::Number(number) => split_words(number).into_iter().fold(hash, extend_hash),
             Word::Symbol(word) => extend_hash(hash, self.symbols.digests()[word as usize]),
-            Word::Foreign(index) => extend_hash(hash, digest(&self.foreign[index as usize])),
+            Word::Foreign(index) => extend_hash(hash, self.foreign[index as usize]),
         })
     }
 
@@ -64,7 +65,9 @@ impl<'t> Texts<'t> {
         match word {
             Word::Number(number) => Value::Number(number),
             Word::Symbol(word) => Value::Symbol(self.symbols.text(word)),
-            Word::Foreign(index) => Value::Symbol(&self.foreign[index as usize]),
+            Word::Foreign(index) => {
+                Value::Symbol(self.foreign.get_index(index as usize).expect("a text of this read").0)
+            }
         }
     }
 }
