@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use cutwater_protocol::{
     Cut, QueryId,
-    log::Verdict,
+    log::{Lead, Verdict},
     read::{Read, ReadRefusal},
     watch::WatchId,
 };
@@ -74,6 +74,8 @@ pub(crate) enum TenantEvent {
     Failed { tenant: Arc<str>, query: QueryId, reason: String, last_answered: Option<Cut> },
     /// This evaluator proposes a verdict.
     Judged { tenant: Arc<str>, query: QueryId, number: u64, verdict: Verdict },
+    /// A task is held until the registry has answered this.
+    Held(TenantId, Petition),
     /// These pins are to be archived now.
     PinsDue(Vec<Pin>),
     /// Nobody waits any more at this last cut before a gap. If the floor has yet to come there, its answers are needed again at the seal.
@@ -94,6 +96,14 @@ pub(crate) enum TenantEvent {
     PagePutOff(WatchKey),
     /// Any other read has completed.
     ReadCompleted(ReadResult),
+}
+
+/// What a task needs of the registry before its results are published.
+pub(crate) enum Petition {
+    /// A fork is to serve these cuts.
+    Lead(Lead),
+    /// A query has failed at this cut.
+    Claim(Cut),
 }
 
 /// A cut at which a query's answer is to outlast its diffs. They are ordered by their cuts.

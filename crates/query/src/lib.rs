@@ -194,6 +194,7 @@ impl QueryEvaluator {
                 TenantEvent::Judged { tenant, query, number, verdict } => {
                     registry_client.judge(&tenant, query, number, verdict);
                 }
+                TenantEvent::Held(tenant, petition) => registry_client.petition(tenant, petition),
                 TenantEvent::PinsDue(pins) => archiver.add(io.now(), pins),
                 TenantEvent::WaitOver { tenant, cut, unless_sealed } => {
                     registry_client.drop_wait(tenant, cut, unless_sealed)

@@ -21,7 +21,7 @@ use cutwater_runtime::{Event, Fatal, Instant, Io, Link};
 use cutwater_topology::Catalog;
 
 use crate::{
-    events::{Pin, PinKind, SavedAnswer},
+    events::{Petition, Pin, PinKind, SavedAnswer},
     schedule::Tenants,
     tenant_id::TenantId,
 };
@@ -78,6 +78,7 @@ enum PendingRequest {
     Tip,
     Fail(Command),
     Fits(Command),
+    Petition(TenantId, Petition),
     /// Sends the piece at an offset, or without one, asks where to go on.
     Save(Pin, Upload, Option<u64>),
     /// Asks for the piece after these bytes.
@@ -133,6 +134,11 @@ impl RegistryClient {
             Instant::START,
             pending(Command::Judge { tenant: tenant.to_owned(), id: query, number, verdict }),
         );
+    }
+
+    /// Asks for what a tenant's task is held for, or its fork's.
+    pub(crate) fn petition(&mut self, tenant: TenantId, petition: Petition) {
+        self.schedule(Instant::START, PendingRequest::Petition(tenant, petition));
     }
 
     /// Whether the registry may not know of some query that has been given up.
@@ -205,6 +211,13 @@ impl RegistryClient {
         Some(Request::Change(match *pending {
             PendingRequest::Tip => return Some(Request::Tip),
             PendingRequest::Fail(ref command) | PendingRequest::Fits(ref command) => command.clone(),
+            PendingRequest::Petition(id, ref petition) => {
+                let tenant = tenants.name_of_held(id).to_owned();
+                match *petition {
+                    Petition::Lead(ref lead) => Command::Lead { tenant, epoch, lead: lead.clone() },
+                    Petition::Claim(cut) => Command::Claim { tenant, epoch, cut },
+                }
+            }
             PendingRequest::Save(pin @ Pin { cut, tenant, kind, query }, ref upload, offset) => {
                 let answer = id(SavedAnswer { tenant, query, cut }).filter(|_| tenants.is_unarchived(pin))?;
                 let piece = piece(answer, upload.since, &upload.bytes, offset.unwrap_or(0));
@@ -275,6 +288,12 @@ impl RegistryClient {
                 (tenants.backlog.replayed, tenants.backlog.last_earlier) = (tip.cut, tip.last_earlier);
                 tenants.backlog.last_before_11 = tip.last_before_11;
             }
+            (PendingRequest::Petition(id, petition), reply) => match reply {
+                Reply::Leads(leads) => tenants.settle_claim(id, leads),
+                Reply::Done => tenants.settle_lead(id, Ok(())),
+                Reply::Claimed(cut) => tenants.settle_lead(id, Err(cut)),
+                _ => self.schedule(now + RETRY, PendingRequest::Petition(id, petition)),
+            },
             (pending, Reply::Done | Reply::Gone) => self.complete(&pending),
             (PendingRequest::Save(pin, upload, _), Reply::Saving(offset)) => {
                 self.schedule(Instant::START, PendingRequest::Save(pin, upload, Some(offset)));
@@ -300,6 +319,7 @@ impl RegistryClient {
         match pending {
             PendingRequest::Tip
             | PendingRequest::Fits(_)
+            | PendingRequest::Petition(..)
             | PendingRequest::SaveRows(..)
             | PendingRequest::FetchRows(..) => {}
             PendingRequest::Fail(_) => self.logged += 1,

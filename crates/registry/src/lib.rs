@@ -10,6 +10,7 @@ mod format3_limits;
 mod gap_answers;
 mod holds;
 mod kept_rows;
+mod leads;
 pub mod positional;
 mod replacement;
 mod subscriptions;
@@ -34,6 +35,7 @@ use self::{
     cursors::{Cursors, Seals},
     gap_answers::GapAnswers,
     kept_rows::KeptRows,
+    leads::Leads,
     subscriptions::Subscriptions,
     versions::Versions,
 };
@@ -78,6 +80,8 @@ pub struct Registry {
     work: BTreeMap<QueryId, u64>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     kept_rows: KeptRows,
+    #[serde(default, skip_serializing_if = "Leads::is_empty")]
+    leads: Leads,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -104,6 +108,7 @@ impl Registry {
             }
             Command::SealCuts { epoch, cut, floor, positions } => {
                 self.forget_members(floor, effects);
+                self.leads.forget_before(floor);
                 self.subscriptions.on_sealed(epoch, &positions);
                 self.seal((epoch, cut), true, effects)
             }
@@ -129,6 +134,8 @@ impl Registry {
             Command::Fail { tenant, id, reason } => self.fail(&tenant, id, reason, None, effects),
             Command::FailAfter { tenant, id, reason, last } => self.fail(&tenant, id, reason, Some(last), effects),
             Command::Judge { tenant, id, number, verdict } => self.judge(&tenant, id, (number, verdict), effects),
+            Command::Lead { tenant, epoch, lead } => self.leads.lead(tenant, epoch, lead, self.next),
+            Command::Claim { tenant, epoch, cut } => self.leads.claim(tenant, epoch, cut, self.next),
             Command::GrantAnswer { answer, size, quota, capacity } => {
                 self.grant_within(&answer, size, quota, capacity, effects)
             }
@@ -247,6 +254,7 @@ impl Registry {
             + self.catalog.stored.bytes.len() as u64
             + self.versions.bytes()
             + self.subscriptions.bytes()
+            + self.leads.bytes()
     }
 
     /// About what its rows take of its stream.

@@ -103,11 +103,6 @@ pub fn run_with_verdicts(seed: u64) -> Summary {
 }
 
 impl Run {
-    /// A fork has only some of the queries, so it may serve cuts at which its tenant then fails one. That is bug 910.
-    fn may_void_cuts(&self) -> bool {
-        self.program == Upstream::Lags
-    }
-
     async fn register(&self) {
         fail_on_timeout(&self.cluster, "a query is not registered");
         for name in QUERIES {
@@ -199,7 +194,7 @@ impl Run {
                 versions.truncate(rng.usize(..=versions.len()).max(1));
             }
             let is_gone = !self.read((queries, is_named), &mut versions, &mut rng).await;
-            if is_gone && !self.may_void_cuts() {
+            if is_gone {
                 assert!(self.cluster.retention < LONG_RETENTION, "promise 3: a cursor is gone within the retention");
                 assert_ne!(
                     versions.last().map(|it| it.at.cut),
@@ -294,9 +289,7 @@ impl Run {
     /// Promise 3: within the retention, no reader has gone past a diff that another has had. Returns how many were merged.
     fn readings_agree(&self) -> usize {
         let diffs = self.diffs.borrow();
-        for ((queries, cut), &(_, after)) in
-            diffs.iter().filter(|_| self.cluster.retention == LONG_RETENTION && !self.may_void_cuts())
-        {
+        for ((queries, cut), &(_, after)) in diffs.iter().filter(|_| self.cluster.retention == LONG_RETENTION) {
             let passed = diffs.range((queries.clone(), after.next())..(queries.clone(), *cut)).next();
             assert_eq!(passed, None, "promise 3: another reader goes from cut {after} to {cut}");
         }

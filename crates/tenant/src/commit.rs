@@ -198,6 +198,7 @@ impl Tenant {
             // They may fetch rows of public views.
             self.finish_step(commit)?;
         }
+        self.end_yielding(commit)?;
         // An emptied map keeps a node, which would outweigh a small tenant.
         (self.added, self.moving, self.last_answers) = Default::default();
         Ok(())
@@ -218,7 +219,7 @@ impl Tenant {
     }
 
     /// Runs the queries that wait or move, and gives the verdict on them.
-    fn finish_step(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
+    pub(crate) fn finish_step(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
         loop {
             self.start_parts(commit)?;
             self.release_retired(commit);

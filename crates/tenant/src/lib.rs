@@ -14,6 +14,7 @@ mod garbage;
 mod group;
 mod overload;
 mod parallel;
+mod precedence;
 mod public;
 mod query;
 mod read;
@@ -99,6 +100,10 @@ pub struct Tenant {
     budget: Budget,
     /// The highest limits that it has had.
     highest: Budget,
+    /// What it leaves of its budget to queries that another engine has.
+    reserved: Need,
+    /// The queries that give way in the next commit, and the limit that they are to restore.
+    yielding: Option<Box<(BTreeSet<QueryId>, Need)>>,
     /// Whether its commits may have been made before, by an evaluator with another past.
     is_replaying: bool,
     /// What its queries needed at the last verdict.

@@ -88,11 +88,13 @@ impl Tenant {
             Some(Basis::Passed) => (self.highest.max(Budget::default()), PASSED_BUDGETS),
         };
         // Several of these are added up.
-        let limit = |budget: u64, had: i64| clamp_amount(budget.saturating_mul(times).min(1 << 60)).max(had);
-        let had = |measure: Measure| measure(self.settled).max(self.need_with_departed.map_or(0, measure));
+        let limit = |budget: u64, measure: Measure| {
+            let had = measure(self.settled).max(self.need_with_departed.map_or(0, measure));
+            (clamp_amount(budget.saturating_mul(times).min(1 << 60)) - measure(self.reserved)).max(had)
+        };
         Need {
-            size: Size { rows: limit(rows, had(|it| it.size.rows)), bytes: limit(bytes, had(|it| it.size.bytes)) },
-            answers: limit(bytes, had(|it| it.answers)),
+            size: Size { rows: limit(rows, |it| it.size.rows), bytes: limit(bytes, |it| it.size.bytes) },
+            answers: limit(bytes, |it| it.answers),
         }
     }
 
@@ -181,13 +183,19 @@ impl Tenant {
         (self.settled, self.staged_bytes) = (self.need(), 0);
     }
 
-    /// If the tenant is beyond a limit, the queries that may have taken it there, the one that has grown most first.
-    fn rank(&mut self, limit: Need, commit: &Commit) -> Option<(Vec<QueryId>, Limit, Measure)> {
+    /// If the tenant is beyond a limit: by how much, and in what first.
+    pub(crate) fn excess(&mut self, limit: Need) -> Option<(Need, Limit, Measure)> {
         if self.most_bytes() > limit.size.bytes {
             self.sweep_now();
         }
         let excess = self.need() - limit;
         let (exceeded, measure) = MEASURES.into_iter().find(|(_, measure)| measure(excess) > 0)?;
+        Some((excess, exceeded, measure))
+    }
+
+    /// If so, the queries that may have taken it there, the one that has grown most first.
+    fn rank(&mut self, limit: Need, commit: &Commit) -> Option<(Vec<QueryId>, Limit, Measure)> {
+        let (excess, exceeded, measure) = self.excess(limit)?;
         let mut growths = BTreeMap::<_, i64>::new();
         let own = commit.growths.iter().map(|growth| (growth.query, growth.need));
         for (id, need) in own.chain(self.shared_growths(commit)) {

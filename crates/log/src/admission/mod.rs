@@ -255,7 +255,7 @@ fn space_needed(request: &Request, registry: Option<&Registry>) -> Option<u64> {
         Request::Change(
             Command::SealAndExpire { .. } | Command::Fail { .. } | Command::FailAfter { .. } | Command::Expire(_),
         ) => None,
-        Request::Change(Command::DropWait { .. } | Command::Judge { .. }) => None,
+        Request::Change(Command::DropWait { .. } | Command::Judge { .. } | Command::Claim { .. }) => None,
         Request::Change(Command::SaveWait(piece, _) | Command::SaveRows(piece)) => {
             Some(piece.size.min(piece.quota).saturating_sub(piece.offset))
         }

@@ -5,10 +5,12 @@ use std::time::Duration;
 use cutwater_protocol::{
     Cut, CutRange, Position, QueryId,
     log::{
-        AnswerId, Command, GapAnswerPiece, QueryVersion, Registration, RegistryQuotas, Verdict,
+        AnswerId, Command, GapAnswerPiece, Lead, QueryVersion, Registration, RegistryQuotas, Verdict,
         subscriptions::{Acknowledged, Action, Hold, Release, SubscriptionCommand},
     },
 };
+
+use cutwater_topology::ViewId;
 
 use super::EPOCH;
 
@@ -97,6 +99,12 @@ pub(super) fn commands(format: u32) -> Vec<Command> {
         for (number, verdict) in (1..).zip([gap, Verdict::Fits { work: 300 }]) {
             commands.push(Command::Judge { tenant: "acme".into(), id: QueryId(1), number, verdict });
         }
+    }
+    if format >= 13 {
+        let cuts = CutRange { after: Cut(9400), through: Cut(9500) };
+        let lead = Lead { cuts, without: [ViewId(2)].into(), except: [QueryId(1)].into() };
+        commands.push(Command::Lead { tenant: "acme".into(), epoch: EPOCH, lead });
+        commands.push(Command::Claim { tenant: "acme".into(), epoch: EPOCH, cut: Cut(9450) });
     }
     commands
 }

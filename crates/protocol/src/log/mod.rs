@@ -333,6 +333,10 @@ pub enum Reply {
     HasParameters(String),
     /// A page of a source's rows.
     Rows(RowsPage),
+    /// The leads that have a cut.
+    Leads(Vec<Lead>),
+    /// Nothing changed: no fork of the tenant may begin before this cut.
+    Claimed(Cut),
 }
 
 /// The first bytes of an answer.

@@ -1,5 +1,7 @@
 //! The registry's transactions, and what it knows of queries and their saved answers.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use cutwater_topology::ViewId;
 use serde::{Deserialize, Serialize};
@@ -7,7 +9,8 @@ use serde::{Deserialize, Serialize};
 #[cfg(doc)]
 use crate::log::{PAGE_BYTES, Reply, Request};
 use crate::{
-    BehindDigest, Cut, Epoch, Position, QueryId, catalog::CatalogChange, log::subscriptions::SubscriptionCommand,
+    BehindDigest, Cut, CutRange, Epoch, Position, QueryId, catalog::CatalogChange,
+    log::subscriptions::SubscriptionCommand,
 };
 
 /// A tenant, and the name of one of its queries.
@@ -340,6 +343,35 @@ pub enum Command {
         /// What its evaluator has found.
         verdict: Verdict,
     },
+    /// Lets a tenant's fork serve some cuts: [`Reply::Done`], or [`Reply::Claimed`] if it may not.
+    Lead {
+        /// Whose.
+        tenant: String,
+        /// That of the cuts.
+        epoch: Epoch,
+        /// What it has evaluated.
+        lead: Lead,
+    },
+    /// Lets no further fork serve a cut at which a query has failed: [`Reply::Leads`], with those that may have.
+    Claim {
+        /// Whose.
+        tenant: String,
+        /// That of the cut.
+        epoch: Epoch,
+        /// Which.
+        cut: Cut,
+    },
+}
+
+/// Some of a tenant's queries, which have been served ahead of the others. No verdict takes those cuts from them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lead {
+    /// The cuts.
+    pub cuts: CutRange,
+    /// They are those that read none of these views,
+    pub without: BTreeSet<ViewId>,
+    /// and are not among these.
+    pub except: BTreeSet<QueryId>,
 }
 
 /// Whether a query can be evaluated within its tenant's quotas. A query has the two kinds in turn.

@@ -128,7 +128,8 @@ impl Tenants {
 
     /// Has as many of these tenants forked as the allowance pays for.
     fn make_forks(&mut self, now: Instant, ids: Vec<TenantId>, lagging: &BTreeSet<ViewId>) {
-        let with_room = ids.into_iter().filter(|&id| self.has_room_in_history(id));
+        let may_lead = |id: &TenantId| self.tenants[id].cut >= self.tenants[id].forks_from;
+        let with_room = ids.into_iter().filter(may_lead).filter(|&id| self.has_room_in_history(id));
         let by_size = BTreeSet::from_iter(with_room.map(|id| (self.tenants[&id].rows_to_fork(lagging), id)));
         let allowance = self.forks.allowance.get_or_insert(Allowance { since: now, spent: 0 });
         for (_, id) in Vec::from_iter(by_size.into_iter().take_while(|&(rows, _)| allowance.spend(now, rows))) {

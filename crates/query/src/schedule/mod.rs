@@ -16,6 +16,7 @@
 mod apply;
 mod forks;
 mod lag;
+mod petitions;
 mod pool;
 mod starvation;
 mod trials;
@@ -397,7 +398,8 @@ impl Tenants {
     }
 
     /// Publishes the results of a task. If it has more than so many diffs, the rest wait for the next poll.
-    fn publish(&mut self, mut task: Task, diffs: usize) -> io::Result<()> {
+    fn publish(&mut self, task: Task, diffs: usize) -> io::Result<()> {
+        let Some(mut task) = self.admit(task) else { return Ok(()) };
         let (id, forked) = (task.tenant, task.output.fork.take());
         self.trials.prepared.extend(task.output.trial.take().map(|trial| (id, *trial)));
         let tenant = find(&mut self.tenants, &mut self.forks, id).expect("a tenant is not removed during its task");

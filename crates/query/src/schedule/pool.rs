@@ -48,6 +48,8 @@ pub(crate) struct WorkerPool {
     queue: Arc<Mutex<Queue>>,
     /// The tasks that have been collected, and put back.
     unpublished: Vec<Task>,
+    /// Those that wait for the registry.
+    detained: BTreeMap<TenantId, Task>,
     sender: mpsc::Sender<Finished>,
     receiver: mpsc::Receiver<Finished>,
     /// The tenants whose tasks are queued, running or not yet collected.
@@ -112,6 +114,7 @@ impl WorkerPool {
             arrivals,
             queue,
             unpublished: Vec::new(),
+            detained: BTreeMap::new(),
             sender,
             receiver,
             tenants,
@@ -192,6 +195,17 @@ impl WorkerPool {
     pub(crate) fn put_back(&mut self, task: Task) {
         self.tenants.insert(task.tenant);
         self.unpublished.push(task);
+    }
+
+    /// Keeps a task that was collected until it is released.
+    pub(crate) fn detain(&mut self, task: Task) {
+        self.tenants.insert(task.tenant);
+        self.detained.insert(task.tenant, task);
+    }
+
+    /// Has that come again with the next.
+    pub(crate) fn release(&mut self, tenant: TenantId) -> &mut Task {
+        self.unpublished.push_mut(self.detained.remove(&tenant).expect("a task that was detained"))
     }
 
     pub(crate) fn has_unpublished(&self) -> bool {

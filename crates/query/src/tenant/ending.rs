@@ -74,7 +74,9 @@ impl Tenant {
         self.suspensions.end(id, last_answered);
         self.verdicts.forget(id);
         self.removed.push(id);
-        if !self.id.is_fork() && last_answered.is_none() {
+        if self.id.is_fork() {
+            self.left_out.insert(id);
+        } else if last_answered.is_none() {
             history.diffs.remove(id);
         }
         earlier.is_none()

@@ -6,16 +6,19 @@
 //!
 //! The tenant stays the authority: it alone fails queries, saves answers and drops history. A query that is too much for
 //! the fork only leaves it. So nothing has to be merged when the tenant has caught up, and a fork can be dropped at any time.
+//!
+//! But what a fork has served must stand, whatever the other queries turn out to need. So it leaves them the room that they had, and publishes a
+//! commit only once the registry has granted it a *lead* there. If they have grown beyond that room, it is they who [fail](super::reprieve).
 
 use std::collections::BTreeSet;
 
 use cutwater_engine::Patience;
 use cutwater_history::History;
-use cutwater_protocol::QueryId;
+use cutwater_protocol::{Cut, CutRange, QueryId, log::Lead};
 use cutwater_tenant::{Basis, Tenant as Engine};
 use cutwater_topology::ViewId;
 
-use super::{QueryText, Tenant, ViewState, mode::ForkInput};
+use super::{QueryText, Task, Tenant, ViewState, mode::ForkInput};
 use crate::backlog::Backlog;
 
 /// To compile and start a query takes about as long as to derive so many rows.
@@ -25,6 +28,8 @@ pub(crate) struct Fork {
     pub(crate) tenant: Tenant,
     /// The views that lagged. It has neither their rows nor their readers.
     pub(crate) without: BTreeSet<ViewId>,
+    /// Its tenant has passed the cuts up to this one, or it has a lead for its commits there.
+    pub(crate) led: Cut,
     /// Whether it only waits for its engine to be emptied.
     pub(crate) is_dropped: bool,
 }
@@ -80,7 +85,8 @@ impl Tenant {
                 }
             }
         }
-        Fork { tenant: fork, without, is_dropped: false }
+        fork.left_out = self.queries.keys().copied().filter(|id| !fork.queries.contains_key(id)).collect();
+        Fork { tenant: fork, without, led: self.cut, is_dropped: false }
     }
 }
 
@@ -88,6 +94,19 @@ impl Fork {
     /// Whether it evaluates all of these queries.
     pub(crate) fn has(&self, queries: &[QueryId]) -> bool {
         queries.iter().all(|query| self.tenant.queries.contains_key(query))
+    }
+
+    /// The lead that it needs before a task's results are published, if any.
+    pub(crate) fn wanted_lead(&mut self, task: &Task, parent: &Tenant) -> Option<Lead> {
+        if task.is_paused || task.output.committed <= self.led {
+            return None;
+        }
+        let (left_out, without) = (&mut self.tenant.left_out, self.without.clone());
+        left_out.extend(task.output.judged.iter().map(|&(id, ..)| id));
+        left_out.extend(task.output.failures.iter().map(|&(id, _)| id));
+        left_out.retain(|&id| parent.live(id).is_some() && !parent.query_reads(id, &without));
+        let cuts = CutRange { after: task.input.cut.max(self.led), through: task.output.reached };
+        Some(Lead { cuts, without, except: left_out.clone() })
     }
 
     /// Lets go of the queries that have failed here, or have turned out to read a view that it lacks.

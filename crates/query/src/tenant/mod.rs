@@ -21,6 +21,7 @@ mod past;
 mod pins;
 mod publish;
 mod query;
+mod reprieve;
 mod retention;
 mod state;
 mod suspension;
@@ -121,6 +122,10 @@ pub(crate) struct Tenant {
     pub(crate) waits_for: Option<(Upstream, Cut)>,
     /// If it is to be forked, the views to leave out.
     pub(crate) to_fork: Option<BTreeSet<ViewId>>,
+    /// No fork that begins before this cut would get a lead.
+    pub(crate) forks_from: Cut,
+    /// If it is a fork, the queries that it has let go of or never had, though they may read only its views.
+    left_out: BTreeSet<QueryId>,
     views: BTreeMap<ViewId, ViewState>,
     uncompiled: BTreeMap<(Cut, QueryId), QueryText>,
     unstarted: BTreeMap<(Cut, QueryId), Arc<CompiledQuery>>,
@@ -202,6 +207,8 @@ impl Tenant {
             is_scheduled: false,
             waits_for: None,
             to_fork: None,
+            forks_from: Cut(0),
+            left_out: BTreeSet::new(),
             views: BTreeMap::new(),
             uncompiled: BTreeMap::new(),
             unstarted: BTreeMap::new(),

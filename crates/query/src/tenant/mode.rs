@@ -52,6 +52,7 @@ impl ForkInput {
     /// An engine without queries, in which the rows that this one has committed are staged.
     pub(super) fn copy_engine(&self, engine: &Engine) -> io::Result<Box<Engine>> {
         let mut copy = Box::new(engine.copy_views(self.views.iter().map(|(view, _)| view.0)));
+        copy.leave_room_for(engine, |view| self.without.contains(&ViewId(view)));
         for (view, staged) in &self.views {
             staged.clone().drain(|rows| copy.change(view.0, &rows.negated()))?;
         }

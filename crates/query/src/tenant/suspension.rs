@@ -21,7 +21,7 @@ use std::{
 use cutwater_history::Kept;
 use cutwater_protocol::{Cut, Gaps, Marks, QueryId, StreamGaps, Tenants};
 use cutwater_rows::Changes;
-use cutwater_topology::{Network, Shard};
+use cutwater_topology::{Network, Shard, View};
 
 use super::{Tenant, compiled::Tenancy, switch::Switch};
 use crate::{
@@ -40,7 +40,7 @@ pub(crate) struct Suspensions {
     /// Each query's gaps, up to the tenant's cut or the manifest's.
     pub(super) gaps: BTreeMap<QueryId, StreamGaps>,
     /// The tenants that each query in the engine is without, if any.
-    without: BTreeMap<QueryId, Tenants>,
+    pub(super) without: BTreeMap<QueryId, Tenants>,
     /// That of each query that has one, from its compilation on.
     pub(super) tenancies: BTreeMap<QueryId, Arc<Tenancy>>,
     /// The reads that wait for a gap to end.
@@ -179,10 +179,10 @@ impl Tenant {
     /// What is to be said of a query, if it would wait with any tenant of a program that does not.
     pub(crate) fn why_waits(&self, query: QueryId, network: &Network) -> Option<String> {
         let mut views = self.views_of(&[query]).into_iter().filter_map(|view| network.views.get(&view));
-        self.suspensions.mixing(query).map(str::to_owned).or_else(|| {
-            let name = &views.find(|view| network.widens_gaps(view))?.name;
-            Some(format!("reads the view `{name}`, whose `tenant_column` must name the column in which its program has the tenant"))
-        })
+        let widening = views.find(|view| network.widens_gaps(view)).map(|View { name, .. }| {
+            format!("reads the view `{name}`, whose `tenant_column` must name the column in which its program has the tenant")
+        });
+        widening.or_else(|| self.suspensions.mixing(query).map(str::to_owned))
     }
 
     /// The next cut at which a query may have to be suspended or resumed.

@@ -18,7 +18,7 @@ use std::{
 use cutwater_history::DiffReader;
 use cutwater_protocol::{Cut, QueryId};
 use cutwater_rows::{Changes, Sign, Tally};
-use cutwater_tenant::{Outcome, Pin, PublicView, Tenant as Engine};
+use cutwater_tenant::{Outcome, Pin, PublicView, Tenant as Engine, difference};
 use cutwater_topology::ViewId;
 
 use super::{
@@ -28,6 +28,7 @@ use super::{
     lists::Lists,
     mode::Mode,
     pages::Pages,
+    reprieve::Reprieve,
     trial::Trial,
     verdicts::Leaving,
 };
@@ -72,9 +73,10 @@ pub(crate) struct Task {
     pub(crate) input: TaskInput,
     pub(crate) output: TaskOutput,
     /// The cut whose commit has been staged.
-    staged: Option<Cut>,
+    pub(super) staged: Option<Cut>,
     /// The queries that start with that commit.
     starting: BTreeSet<QueryId>,
+    pub(super) reprieve: Reprieve,
     /// Whether any of its turns has been part of a long rebuild.
     pub(crate) has_long_rebuild: bool,
     /// Whether a turn has ended before it was done.
@@ -124,6 +126,8 @@ pub(crate) struct TaskInput {
 pub(crate) struct TaskOutput {
     /// The last cut applied.
     pub(crate) reached: Cut,
+    /// That of its last commit.
+    pub(super) committed: Cut,
     pub(crate) compiled: Vec<(QueryId, CompiledQuery)>,
     /// Whole answers at the tenant's cut before the task. Those that are known already may be put here beforehand.
     pub(crate) answers: BTreeMap<QueryId, Arc<Changes>>,
@@ -177,8 +181,8 @@ impl Task {
         output: TaskOutput,
     ) -> Self {
         input.assert_fits_mode();
-        let (staged, starting, has_long_rebuild, is_paused) = Default::default();
-        Task { tenant, engine, interests, input, output, staged, starting, has_long_rebuild, is_paused }
+        let (staged, starting, reprieve, has_long_rebuild, is_paused) = Default::default();
+        Task { tenant, engine, interests, input, output, staged, starting, reprieve, has_long_rebuild, is_paused }
     }
 
     /// Runs the task if it is light. Returns whether it has finished.
@@ -207,6 +211,7 @@ impl Task {
         self.input.starts.retain(|start| !queries.contains(&start.query));
         for query in queries {
             self.input.mode.switch_mut().into_iter().for_each(|switch| _ = switch.forget(query));
+            self.reprieve.spared.remove(&query);
             self.engine.remove(query);
         }
     }
@@ -309,8 +314,9 @@ impl Task {
                 return Ok(false);
             };
             self.record(cut, outcomes);
-            // A task that has paused has done enough in its earlier turns.
-            if self.is_paused || self.engine.usage().work - before >= enough || self.output.diff_bytes >= DIFF_BYTES {
+            let is_enough = self.engine.usage().work - before >= enough || self.output.diff_bytes >= DIFF_BYTES;
+            // A task that has paused has done enough in its earlier turns. A failure may call for a reprieve at its cut.
+            if self.is_paused || is_enough || !self.output.judged.is_empty() {
                 return Ok(true);
             }
         }
@@ -327,12 +333,28 @@ impl Task {
         let cut = self.staged.unwrap_or_default().max(self.input.cut.next());
         let lost = self.engine.take_lost_answer(query);
         let last = self.input.mode.switch_mut().and_then(|switch| switch.forget(query));
-        self.output.left.push(Leaving::new(
-            query,
-            cut,
-            last.filter(|_| lost.is_empty()).unwrap_or_else(|| lost.into()),
-        ));
         self.output.judged.push((query, cut, failure));
+        if !self.reprieve.has_begun {
+            let last = last.filter(|_| lost.is_empty()).unwrap_or_else(|| lost.into());
+            self.output.left.push(Leaving::new(query, cut, last));
+        } else if self.reprieve.spared.remove(&query).is_none() {
+            let last = self.take_back(query, cut, &lost);
+            self.output.left.push(Leaving::new(query, cut, last.into()));
+        }
+    }
+
+    /// Undoes what the first commit at a cut has done to a query's answer, and returns the answer before that.
+    fn take_back(&mut self, query: QueryId, cut: Cut, answer: &Changes) -> Changes {
+        let mut net = Tally::default();
+        net.add_all(answer);
+        self.output.diffs.retain(|diff| {
+            let is_undone = (diff.query, diff.cut) == (query, cut);
+            if is_undone {
+                diff.rows.to_lists().into_iter().for_each(|rows| net.subtract_all(&rows));
+            }
+            !is_undone
+        });
+        if self.starting.contains(&query) { Changes::default() } else { rows_of_sign(&net, Sign::Insert) }
     }
 
     fn read_all(&mut self) -> io::Result<()> {
@@ -378,8 +400,9 @@ impl Task {
             return answer.clone();
         }
         let diffs = self.output.diffs.iter().filter(|diff| diff.query == query).flat_map(|diff| diff.rows.to_lists());
-        let mut later = diffs.chain(self.engine.unfinished_changes(query).iter().cloned()).peekable();
         let left = self.output.left.iter().find(|left| left.query == query);
+        let unfinished = self.engine.unfinished_changes(query).iter().filter(|_| left.is_none());
+        let mut later = diffs.chain(unfinished.cloned()).peekable();
         let latest = left.map_or_else(|| Arc::new(self.engine.answer(query)), |left| left.last_answer.clone());
         if later.peek().is_none() {
             return latest;
@@ -410,9 +433,11 @@ impl Task {
     /// Stages all changes of the next cut that has any, unless an interrupted commit has staged them already.
     fn stage(&mut self) -> io::Result<Option<Cut>> {
         if self.staged.is_some() {
+            self.reprieve.stage(&mut self.engine, &mut self.output.failures);
             return Ok(self.staged);
         }
         let Some(cut) = self.next_cut()? else { return Ok(None) };
+        self.starting.clear();
         let Task { engine, input, .. } = self;
         let skip = if let Mode::Skip(basis, _) = input.mode { Some(basis) } else { None };
         skip.into_iter().for_each(|basis| engine.rebuild(basis));
@@ -466,6 +491,7 @@ impl Task {
                     self.fail(query, reason.into());
                     continue;
                 }
+                Outcome::Changed(_) if self.reprieve.spared.contains_key(&query) => continue,
                 Outcome::Changed(_) if self.input.mode.switch().is_some_and(|switch| switch.resumes(query)) => {
                     continue;
                 }
@@ -477,16 +503,30 @@ impl Task {
             };
             self.output.diffs.push_back(diff);
         }
-        if let Some(switch) = self.input.mode.switch() {
+        if self.reprieve.has_begun {
+            self.record_reprieve(cut);
+        } else if let Some(switch) = self.input.mode.switch() {
             self.output.diffs.extend(switch.diffs(&self.engine, cut));
             self.output
                 .left
                 .extend(switch.judged.iter().map(|&id| Leaving::new(id, cut, switch.suspended[&id].clone())));
         }
         self.output.views_with_new_keys.extend(self.interests.update(self.tenant, self.engine.take_interests()));
-        self.starting.clear();
-        self.output.reached = cut;
-        self.staged = None;
+        (self.output.reached, self.output.committed, self.staged) = (cut, cut, None);
+    }
+
+    /// Gives the queries that are back the diffs that they would have had.
+    fn record_reprieve(&mut self, cut: Cut) {
+        let spared = std::mem::take(&mut self.reprieve.spared);
+        for Leaving { query, last_answer, .. } in self.output.left.extract_if(.., |it| spared.contains_key(&it.query)) {
+            let lists = difference(&self.engine.answer(query), &last_answer);
+            let is_first = self.starting.contains(&query);
+            self.output.diffs.push_back(if is_first {
+                Diff::first(query, cut, &lists)
+            } else {
+                Diff::new(query, cut, lists)
+            });
+        }
     }
 }
 

@@ -6,13 +6,14 @@ use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
 use cutwater_protocol::{
     BranchId, Cut, Epoch, Lineage, QueryId,
     log::{
-        self,
+        self, Command,
         envelope::{Call, Notice},
     },
     report::Report,
     watch::{Heartbeat, PIECE_BYTES, Request, Start, Subscription, WatchId, Watermark},
 };
 use cutwater_query::QueryEvaluator;
+use cutwater_registry::Registry;
 use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Value};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode, simulated::World};
 use cutwater_stream::{Delta, Outlet, Stream};
@@ -55,11 +56,12 @@ fn lineage() -> Lineage {
     Arc::new(vec![(Cut(1), BranchId(1))]).into()
 }
 
-/// Offers every stream, and hears the reports. As the registry, it answers nothing.
+/// Offers every stream, and hears the reports. As the registry, it answers only leads and claims.
 /// As the cut log, it has nothing replayed.
 #[derive(Default)]
 struct Upstream {
     outlet: Outlet,
+    registry: Registry,
     reports: BTreeMap<NodeId, Report>,
 }
 
@@ -81,6 +83,14 @@ impl Role for Upstream {
                         last_before_11: None,
                     };
                     io.send(link, &Notice::Reply { id, reply: log::Reply::Tip(tip) });
+                }
+                Call::Ask {
+                    id,
+                    request: log::Request::Change(command @ (Command::Lead { .. } | Command::Claim { .. })),
+                    ..
+                } => {
+                    let reply = self.registry.apply(command, &mut Default::default(), &mut Default::default());
+                    io.send(link, &Notice::Reply { id, reply });
                 }
                 Call::Ask { .. } => {}
             },
