@@ -14,7 +14,7 @@ use cutwater_runtime::{Instant, Io, Job};
 use super::Tenants;
 use crate::{
     events::TenantEvent,
-    tenant::{Candidate, Finding, Trial},
+    tenant::{Attempt, Candidate, Finding, Trial},
     tenant_id::TenantId,
 };
 
@@ -59,6 +59,8 @@ struct Backoff {
     quotas: u64,
     /// Whether its last trial has shown that a short one will not do.
     is_long: bool,
+    /// Whether any has lacked memory, which it may share with its tenant's other queries.
+    lacks_memory: bool,
     /// When it was last seen to wait for a trial.
     seen: Instant,
 }
@@ -77,8 +79,14 @@ impl Tenants {
         *queues = Default::default();
         for id in self.upkeep.with_gaps.iter().filter(|id| !running.contains_key(id)) {
             let is_due = |candidate: &Candidate| {
-                let first =
-                    Backoff { due: now + FIRST_PAUSE, pause: FIRST_PAUSE, quotas: 1, is_long: false, seen: now };
+                let first = Backoff {
+                    due: now + FIRST_PAUSE,
+                    pause: FIRST_PAUSE,
+                    quotas: 1,
+                    is_long: false,
+                    lacks_memory: false,
+                    seen: now,
+                };
                 backoffs.entry(candidate.query).and_modify(|it| it.seen = now).or_insert(first).due <= now
             };
             let mut due = Vec::from_iter(self.tenants[id].candidates(&self.backlog).filter(is_due));
@@ -113,9 +121,10 @@ impl Tenants {
             while self.trials.running.values().filter(|it| it.is_long == is_long).count() < MAX_RUNNING
                 && let Some((id, candidates)) = self.trials.queues[usize::from(is_long)].pop()
             {
-                let wanted = candidates.iter().map(|it| (it.query, self.trials.backoffs[&it.query].quotas)).collect();
+                let queries = candidates.iter().map(|it| (it.query, self.trials.backoffs[&it.query].quotas)).collect();
+                let is_beside_others = candidates.iter().any(|it| self.trials.backoffs[&it.query].lacks_memory);
                 let Some(tenant) = self.schedule(id) else { continue };
-                tenant.to_try = Some((wanted, most_work));
+                tenant.to_try = Some(Attempt { queries, most_work, is_beside_others });
                 self.trials.running.insert(id, Running { candidates, is_long, began: io.now(), job: None });
             }
         }
@@ -151,6 +160,7 @@ impl Tenants {
                     self.events.push(TenantEvent::Judged { tenant, query, number, verdict });
                 }
                 Err(OverBudget::Work(_)) if candidate.has_grown => backoff.quotas = backoff.quotas.saturating_mul(2),
+                Err(OverBudget::Bytes(_)) => backoff.lacks_memory = true,
                 Err(_) => {}
             }
         }

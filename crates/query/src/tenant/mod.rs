@@ -68,7 +68,7 @@ pub(crate) use self::{
     query::Query,
     suspension::marks_for,
     task::Task,
-    trial::{Candidate, Finding, Trial},
+    trial::{Attempt, Candidate, Finding, Trial},
 };
 
 /// Requests by the cut that each waits for.
@@ -107,8 +107,8 @@ pub(crate) struct Tenant {
     has_read_pages: bool,
     pub(crate) suspensions: Suspensions,
     pub(crate) verdicts: Verdicts,
-    /// If some queries are to have a trial, those, each with its quotas of work, and the most work that any may do.
-    pub(crate) to_try: Option<(Vec<(QueryId, u64)>, u64)>,
+    /// If some queries are to have a trial, that.
+    pub(crate) to_try: Option<Attempt>,
     pub(crate) pins: Pins,
     /// What its quota of history is to take once some pins are archived.
     trim: Option<Box<Trim>>,

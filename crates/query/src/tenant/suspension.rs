@@ -200,10 +200,9 @@ impl Tenant {
         next
     }
 
-    /// What the gaps at a cut call for.
-    pub(super) fn switch_at(&self, cut: Cut, backlog: &Backlog) -> Switch {
-        let Suspensions { answers, without, .. } = &self.suspensions;
-        let mut marked = BTreeMap::from_iter(answers.keys().chain(without.keys()).map(|&id| (id, Marks::default())));
+    /// The queries whose views have gaps at a cut, each with whom it has to do without there.
+    pub(super) fn marked_by_views(&self, cut: Cut, backlog: &Backlog) -> BTreeMap<QueryId, Marks> {
+        let mut marked = BTreeMap::<_, Marks>::new();
         for (view, gaps) in &backlog.gaps {
             let marks = marks_for(&self.name, gaps.at(cut));
             let Some(state) = self.views.get(view).filter(|_| marks != Marks::default()) else { continue };
@@ -213,6 +212,14 @@ impl Tenant {
                 marked.insert(id, if goes_on { others.union(marks.clone()) } else { Marks::All });
             }
         }
+        marked
+    }
+
+    /// What the gaps at a cut call for.
+    pub(super) fn switch_at(&self, cut: Cut, backlog: &Backlog) -> Switch {
+        let Suspensions { answers, without, .. } = &self.suspensions;
+        let mut marked = BTreeMap::from_iter(answers.keys().chain(without.keys()).map(|&id| (id, Marks::default())));
+        marked.extend(self.marked_by_views(cut, backlog));
         let mut switch = Switch::default();
         for (&(at, id), &work) in self.verdicts.due.range(..=(cut, QueryId(u64::MAX))) {
             switch.verdicts.push((at, id));
