@@ -98,6 +98,11 @@ impl Tenant {
         self.fail_for_bytes(self.slot_of[self.users_of_last_index(view).last().expect("an index that is charged")]);
     }
 
+    /// Whether any index of a view is charged. Only then may a query fail while its changes are staged.
+    pub fn has_charged_indexes(&self, view: usize) -> bool {
+        self.views.index_bytes(view) > 0
+    }
+
     /// Notes that a view gains so many rows at this cut.
     pub(crate) fn note_growth(&mut self, view: usize, rows: i64) {
         if self.views.index_bytes(view) > 0 || !self.moving.is_empty() {

@@ -236,7 +236,10 @@ impl Tenant {
     /// Gives a task the large views that have reached the next cut, to stage ahead. Returns whether there are any.
     fn take_ahead(&mut self, backlog: &Backlog, input: &mut TaskInput) -> bool {
         let next = self.cut.next();
-        for (&view, state) in self.views.iter_mut().filter(|(_, it)| [it.pending, it.large] == [Some(next); 2]) {
+        let State::Idle(engine) = &self.state else { unreachable!("it has no task yet") };
+        let large = self.views.iter_mut().filter(|(_, it)| [it.pending, it.large] == [Some(next); 2]);
+        // A failure may call for a reprieve, which needs a commit.
+        for (&view, state) in large.filter(|(view, _)| !engine.has_charged_indexes(view.0)) {
             (state.large, state.unstaged) = (None, next.next());
             let rows = backlog.spool.reader(state.queue, next, next);
             self.staged_bytes += rows.size();

@@ -11,7 +11,6 @@ use cutwater_tenant::{Basis, Tenant as Engine};
 use super::{
     Tenant,
     compiled::{Failure, QueryText},
-    mode::Mode,
     task::Task,
 };
 
@@ -57,11 +56,7 @@ impl Tenant {
     /// Takes the queries that a fork has served out of a task's failures. Once its commit is over, has it go on with their reprieve.
     pub(crate) fn spare(&self, task: &mut Task) {
         let Task { reprieve, input, output, .. } = task;
-        let Some(leads) = reprieve.leads.as_ref().filter(|leads| !leads.is_empty()) else { return };
-        // What fails while it is staged has an index that could fit in no fork either.
-        if reprieve.has_begun || matches!(input.mode, Mode::Stage(_)) {
-            return;
-        }
+        let Some(leads) = reprieve.leads.as_ref().filter(|_| !reprieve.has_begun) else { return };
         let has_led = |id| leads.iter().any(|lead| !lead.except.contains(&id) && !self.query_reads(id, &lead.without));
         let is_spared = |id, cut| self.live(id).is_some() && has_led(id) && !self.verdicts.is_in_gap(id, cut);
         for (id, ..) in output.judged.extract_if(.., |&mut (id, cut, _)| is_spared(id, cut)) {

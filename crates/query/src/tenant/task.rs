@@ -303,7 +303,6 @@ impl Task {
             Mode::Stage(cut) => {
                 self.engine.set_replaying(cut <= self.input.replayed);
                 self.stage_rows(cut)?;
-                self.take_failures();
             }
             Mode::Advance | Mode::Skip(..) | Mode::Switch(_) => {}
         }
