@@ -1,7 +1,8 @@
 //! The operator's partial watches, in runs in which single tenants run away, and their checker.
 //!
 //! Some readers share a few queries. Each goes on from its cursor, from an earlier one, from its acknowledgement or from a snapshot, and now
-//! and then takes its cursor to fewer queries or to a watch that is not partial. One reads a subscription whose queries change.
+//! and then takes its cursor to fewer queries or to a watch that is not partial. Two read subscriptions whose queries change, and of
+//! which one may have a query that mixes tenants.
 
 use std::{cell::OnceCell, collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 
@@ -62,8 +63,11 @@ struct Reader<'a> {
 /// Has readers come and go until the cluster is closing.
 pub(crate) async fn read_at_random(cluster: &Cluster, mut rng: Rng) {
     let Some(queries) = &register(cluster, &mut rng, "random").await else { return };
-    let readers = [(None, true), (None, false), (Some("random"), true)];
-    join_all(readers.map(|(name, acks)| task(Reader::new(cluster, rng.fork(), queries, name).run(acks)))).await;
+    let mixed = &with_mixing(cluster, &mut rng, queries).await;
+    let readers =
+        [(None, queries, true), (None, queries, false), (Some("random"), queries, true), (Some("mixed"), mixed, true)];
+    join_all(readers.map(|(name, queries, acks)| task(Reader::new(cluster, rng.fork(), queries, name).run(acks))))
+        .await;
 }
 
 /// In a healthy cluster two tenants run away in turn, for longer than a short retention, and the operator's evaluators and the gateways
@@ -121,11 +125,26 @@ async fn register(cluster: &Cluster, rng: &mut Rng, prefix: &str) -> Option<Quer
     let candidates = (0..30).map(|_| spec.query(rng, Shard::OPERATOR)).filter(has_tenants);
     let queries = Queries::from_iter((0..3).map(|index| format!("{prefix}{index}")).zip(candidates));
     for (name, query) in &queries {
-        cluster.history().queries.insert(query.clone());
-        let request = Request::register(&cluster.network, Shard::OPERATOR.into(), name.clone(), query.text());
-        retry(cluster, rng, request.expect("a sound query")).await;
+        register_one(cluster, rng, name, query).await;
     }
     (!queries.is_empty()).then_some(queries)
+}
+
+/// Those and one more, which mixes tenants. If it can, it reads no program, and so has no gaps of its own.
+async fn with_mixing(cluster: &Cluster, rng: &mut Rng, queries: &Queries) -> Queries {
+    let spec = cluster.history().revisions.present();
+    let candidates = (0..30).map(|_| spec.query(rng, Shard::OPERATOR)).filter(Query::keeps_tenants_apart);
+    let query =
+        candidates.chain(queries.values().cloned()).min_by_key(|it| spec.programs_of(std::slice::from_ref(it)).len());
+    let (name, query) = ("mixing".to_owned(), query.expect("there are some").mixing());
+    register_one(cluster, rng, &name, &query).await;
+    queries.clone().into_iter().chain([(name, query)]).collect()
+}
+
+async fn register_one(cluster: &Cluster, rng: &mut Rng, name: &str, query: &Query) {
+    cluster.history().queries.insert(query.clone());
+    let request = Request::register(&cluster.network, Shard::OPERATOR.into(), name.into(), query.text());
+    retry(cluster, rng, request.expect("a sound query")).await;
 }
 
 impl<'a> Reader<'a> {
@@ -328,7 +347,13 @@ impl Record<'_> {
         for event @ PartialEvent { after, .. } in &self.history.partial_events {
             let (at, queries) = (&after.at, Vec::from_iter(after.rows.values().map(|(query, _)| query.clone())));
             let spec = self.spec_of(&self.state_of(at));
-            // A revision has come before its registration, and has left it no tenants.
+            let is_public = |query: &Query| query.views_read().iter().all(|&view| spec.views[view].public);
+            let mixing = queries.iter().find(|query| !query.keeps_tenants_apart() || is_public(query));
+            assert!(
+                mixing.is_none() || at.behind.is_empty(),
+                "promise 2: {mixing:?} leaves no tenant behind at {at:?}"
+            );
+            // A revision may have come before its registration, and have left it no tenants.
             if queries.iter().flat_map(Query::views_read).any(|&view| spec.views[view].public) {
                 continue;
             }
@@ -340,6 +365,9 @@ impl Record<'_> {
             let first = told.entry((at.cut, Vec::from_iter(after.rows.keys()))).or_insert(&at.behind);
             let is_same = **first == at.behind || self.spec.failures == Failures::Starved;
             assert!(is_same, "promise 3: {first:?} were behind in one watch, and another has {at:?}");
+            for (query, rows) in after.rows.values().filter(|(query, _)| !query.keeps_tenants_apart()) {
+                assert!(rows == oracle.answer(query, &self.state_of(at)), "promise 2: {query:?} is wrong at {at:?}");
+            }
             TENANTS.iter().for_each(|tenant| self.rows_of_a_tenant_are_exact(oracle, event, tenant));
         }
     }

@@ -41,6 +41,9 @@ const RULES: [&str; 8] = [
     "OUT(t, a, to_string(n)) :- LEFT(t, a, _), n = max strlen(b) : { RIGHT(t, a, b) }.",
 ];
 
+/// Added to a query, this puts all tenants' rows under one name.
+const MIXING: &str = r#"OUT("", a, b) :- LEFT(_, a, b)."#;
+
 /// Added to a query, this never ends once a certain row is there.
 const RUNAWAY: &str = r#".decl n(x: number) n(0) :- LEFT(_, "0", "1"). n(x + 1) :- n(x). OUT("", "", "") :- n(-1)."#;
 /// What that comes to for the oracle: a row that no event has, so that every event from then on is wrong.
@@ -116,6 +119,7 @@ pub(crate) struct Query {
     pub(crate) added: usize,
     rule: usize,
     has_ballast: bool,
+    mixes: bool,
 }
 
 impl RandomNetwork {
@@ -155,7 +159,7 @@ impl RandomNetwork {
     pub(crate) fn query(&self, rng: &mut Rng, tenant: &'static str) -> Query {
         let views = [(); 2].map(|()| rng.usize(..self.views.len()));
         let (runaway, rule) = (rng.u8(..16) == 0, rng.usize(..RULES.len()));
-        Query { tenant, views, runaway, added: 0, rule, has_ballast: self.has_long_symbols && rule == 0 }
+        Query { tenant, views, runaway, added: 0, rule, has_ballast: self.has_long_symbols && rule == 0, mixes: false }
     }
 
     /// The sources on which a query depends.
@@ -269,9 +273,14 @@ impl Query {
         Query { tenant, ..self.clone() }
     }
 
+    /// The same, with a rule that mixes tenants.
+    pub(crate) fn mixing(self) -> Query {
+        Query { mixes: true, ..self }
+    }
+
     /// Whether its rules do, given views that have tenants.
     pub(crate) fn keeps_tenants_apart(&self) -> bool {
-        !self.runaway && !self.has_ballast
+        !self.runaway && !self.has_ballast && !self.mixes
     }
 
     /// Its text, which tells whose it is.
@@ -286,7 +295,8 @@ impl Query {
 
     fn text_with(&self, runaway: &str, ballast: &str) -> String {
         let [left, right] = self.views.map(|view| format!("v{view}"));
-        let rules = [RULES[self.rule], ballast, if self.runaway { runaway } else { "" }].join("\n");
+        let own = RULES[self.rule].to_owned() + if self.mixes { MIXING } else { "" };
+        let rules = [own.as_str(), ballast, if self.runaway { runaway } else { "" }].join("\n");
         let rule = instantiate(&self.widened(rules), "answer", [&left, &right]);
         format!("// of <{}>\n.decl answer{COLUMNS} .output answer\n{rule}", self.tenant)
     }

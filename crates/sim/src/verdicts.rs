@@ -96,7 +96,13 @@ pub fn run_with_verdicts(seed: u64) -> Summary {
         let readers = [(&all[..], true), (&all, true), (&all, false), (&[0], false), (&[0], false), (&[1, 4], false)];
         let mut tasks =
             Vec::from_iter(readers.map(|(queries, is_named)| task(run.follow(queries, is_named, rng.fork()))));
-        tasks.push(task(alongside(run.storms(rng.fork()), run.faults(rng.fork()))));
+        let weather = alongside(run.storms(rng.fork()), run.faults(rng.fork()));
+        tasks.push(task(async {
+            if program == Upstream::Lags {
+                run.fill_the_quota_unseen().await;
+            }
+            weather.await
+        }));
         join_all(tasks).await;
     });
     Summary { digest: run.cluster.world().digest(), counts: [("merged diffs", run.readings_agree() as u64)].into() }
@@ -118,6 +124,23 @@ impl Run {
         };
         let define = Action::Define { queries: None, hold_above: None, version };
         ask(&self.cluster, Request::ChangeSubscription(name, define)).await;
+    }
+
+    /// While the program stands still, `c` takes most of the quota, and then a fork gives the same room to `a`.
+    async fn fill_the_quota_unseen(&self) {
+        self.cluster.sleep(SECOND).await;
+        let _paused = self.pause_the_program();
+        let mut state = State::default();
+        for query in [2, 0] {
+            state[query] = 0..QUOTA_ROWS as usize * 2 / 3;
+            self.write(state.clone()).await;
+            self.cluster.sleep(3 * SECOND).await;
+        }
+    }
+
+    fn pause_the_program(&self) -> Vec<Paused<'_>> {
+        let copies = self.cluster.layout.copies(Publisher::Program(ProgramId(0)));
+        copies.into_iter().map(|node| Paused::new(&self.cluster, node)).collect()
     }
 
     /// In the end all fit.
@@ -165,8 +188,7 @@ impl Run {
         loop {
             cluster.sleep(random_duration(&mut rng, 8 * SECOND)).await;
             if self.program == Upstream::Lags && rng.bool() {
-                let copies = cluster.layout.copies(Publisher::Program(ProgramId(0)));
-                let _paused = Vec::from_iter(copies.into_iter().map(|node| Paused::new(cluster, node)));
+                let _paused = self.pause_the_program();
                 cluster.sleep(random_duration(&mut rng, 20 * SECOND)).await;
             }
             for &node in &evaluators {

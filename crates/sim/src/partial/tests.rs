@@ -16,12 +16,17 @@ const RETENTION: Duration = Duration::from_secs(120);
 
 /// Its program fails for any tenant that has the row `(tenant, "0", "1")`.
 fn start(history: Option<u64>) -> Cluster {
+    start_with_views(history, &[1])
+}
+
+/// The same with a view of each of these: 0 for the source, and 1 for the program.
+fn start_with_views(history: Option<u64>, nodes: &[usize]) -> Cluster {
     let rules = format!(
         r#".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b).
         e(t, "", "") :- l(t, "0", "1"), 9223372036854775807 + strlen(t) < 0."#
     );
     let programs = vec![Program { rules, workers: 1, inputs: vec![vec![(0, 0)]], runs_away: false }];
-    let views = vec![View { from: vec![(1, 0)], public: false }];
+    let views = nodes.iter().map(|&node| View { from: vec![(node, 0)], public: false }).collect();
     let spec = RandomNetwork { sources: 1, programs, views, history, ..RandomNetwork::default() };
     Cluster::new(World::new(0), spec, &Placement { shards: Some(1), ..Placement::default() }, RETENTION)
 }
@@ -97,5 +102,36 @@ fn a_cursor_that_is_acknowledged_after_its_diffs_were_trimmed_outlasts_the_reten
         let (resumed, mut fresh) = (reader.answers.unwrap(), Reader::new(cluster, rng.fork(), queries, None));
         fresh.reach(|_| true).await;
         assert!(resumed.rows == fresh.answers.unwrap().rows && resumed.rows != trimmed.rows);
+    });
+}
+
+/// Bug 1002.
+#[test_case(true; "from the start")]
+#[test_case(false; "added during the wait")]
+fn a_subscription_waits_with_a_query_that_mixes_tenants(is_first: bool) {
+    let (cluster, rng) = (&start_with_views(None, &[0, 1]), &mut Rng::with_seed(0));
+    cluster.limit.set((RETENTION, "the story does not end"));
+    cluster.block_on(async {
+        let apart = &register(cluster, rng, "q").await.unwrap();
+        let all = &with_mixing(cluster, rng, apart).await;
+        let mut reader = Reader::new(cluster, rng.fork(), all, Some("s"));
+        reader.define(if is_first { all } else { apart }.keys().cloned().collect()).await;
+        reader.reach(|_| true).await;
+        write(cluster, Sign::Insert, &[["cy", "0", "1"]]).await;
+        if !is_first {
+            reader.reach(|at| at.behind.len() == 1).await;
+            reader.define(all.keys().cloned().collect()).await;
+        }
+        write(cluster, Sign::Insert, &[["cy", "2", "2"], ["bob", "1", "1"]]).await;
+        assert_eq!(reader.follow(None, true, cluster.now() + 10 * SECOND, |_| false).await, None);
+        assert!(reader.answers.as_ref().unwrap().at.vector.position(SourceId(0)) < Position(2));
+
+        write(cluster, Sign::Delete, &[["cy", "0", "1"]]).await;
+        while reader.answers.as_ref().unwrap().at.vector.position(SourceId(0)) < Position(3) {
+            assert_eq!(reader.follow(None, true, cluster.now() + SECOND, |_| false).await, None);
+        }
+        let mut fresh = Reader::new(cluster, rng.fork(), all, Some("s"));
+        fresh.reach(|_| true).await;
+        assert!(reader.answers.unwrap().rows == fresh.answers.unwrap().rows);
     });
 }
