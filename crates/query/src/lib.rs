@@ -18,7 +18,7 @@
 //!
 //! Each tenant moves through the cuts at its own pace, so a lagging view, a storm or a runaway query delays only the
 //! tenants that it concerns. If a view lags for long, a *fork* of each of those goes on with the queries that do not read
-//! it. The diffs are a function of the logs alone, so the copies of an evaluator are interchangeable.
+//! it, once the registry has noted that. The diffs are a function of the logs alone, so the copies of an evaluator are interchangeable.
 //!
 //! A query fails only for exceeding its tenant's quota of `rows`, `memory` or `work`. Those are counted from its rules
 //! and its data, so every copy reaches the same verdict, and a rebuild at a cut that has been passed reaches none.

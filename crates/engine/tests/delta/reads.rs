@@ -238,3 +238,42 @@ fn a_view_that_no_parameter_narrows_is_named() {
     assert_eq!(scanned("link(y, x), link(p, y)"), None);
     assert_eq!(scanned("link(x, _), contains(p, x)").as_deref(), Some("link"));
 }
+
+/// Its long rule permutes its columns, and so is asked for by 210 different sets of them.
+fn with_many_goals() -> Instance {
+    let cycles = [0..2, 2..5, 5..10, 10..17];
+    let list = |term: &dyn Fn(usize) -> String| Vec::from_iter((0..17).map(term)).join(", ");
+    let turned = list(&|at| format!("c{}", cycles.iter().find(|it| it.end == at + 1).map_or(at + 1, |it| it.start)));
+    let key = list(&|at| if cycles.iter().any(|it| it.start == at) { "p" } else { "_" }.into());
+    let shifted = |by: usize| format!("w({})", list(&|at| format!("c{}", (at * (1 + by / 17) + by) % 17)));
+    let (atoms, same) = (Vec::from_iter((0..100).map(shifted)).join(", "), list(&|_| "n".into()));
+    instance(&format!(
+        ".param p: number .decl a(n: number) .output a .decl r, w({}) a(p) :- r({key}).
+        w({same}) :- step(n, _). r({same}) :- step(_, n). r({}) :- r({turned}), {atoms}.",
+        list(&|at| format!("c{at}: number")),
+        list(&|at| format!("c{at}")),
+    ))
+}
+
+/// Bug 1044.
+#[test]
+fn preparing_a_query_is_charged_as_it_goes() {
+    let (query, ample) = (with_many_goals(), Budget::default());
+    let prepare = |budget, fuel| {
+        let mut tenant = Tenant::new(budget);
+        tenant.add(QueryId(0), &query, &[STEP]);
+        (tenant.commit(fuel).map(|outcomes| outcomes.len()), tenant.usage().work)
+    };
+    let (failures, all) = prepare(ample, u64::MAX);
+    assert!(failures == Some(0) && all > 5_000_000, "{failures:?} {all}");
+    assert!(matches!(prepare(ample, 50_000), (None, ..60_000)));
+    assert!(matches!(prepare(Budget { work: 50_000, ..ample }, u64::MAX), (Some(1), ..60_000)));
+    assert!(matches!(prepare(Budget { bytes: 256 << 10, ..ample }, u64::MAX), (Some(1), work) if work < all / 10));
+
+    // One that has run before is not held to the quota of work.
+    let mut tenant = Tenant::new(Budget { work: 50_000, ..ample });
+    tenant.restore(QueryId(0), &query, &[STEP], Basis::Passed);
+    assert_eq!(tenant.commit(u64::MAX), Some(Vec::new()));
+    write(&mut tenant, STEP, ["+1,1"]);
+    assert_eq!(rows(&tenant, &[1.into()]), "+1");
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cutwater_protocol::{
     Cut,
-    watch::{Start, Subscription},
+    watch::{Start, Subscription, WatchId},
 };
 use cutwater_topology::Quotas;
 
@@ -110,4 +110,53 @@ fn no_read_waits_for_a_fork_that_its_tenant_has_overtaken() {
     harness.world.run_for(Duration::from_secs(13));
     assert_eq!(harness.counter(COPIES[0], "forked_tenants"), 1);
     harness.release_one(TAGS).expect(answer, &["accepted", "snapshot 3 +0:a"]);
+}
+
+/// So many inserts of ann's.
+fn rows(name: &str, count: usize) -> String {
+    Vec::from_iter((0..count).map(|number| format!("+ann:{name}{number}"))).join(" ")
+}
+
+fn kinds(harness: &mut Harness, watch: WatchId) -> Vec<String> {
+    let head = |line: String| Vec::from_iter(line.split(' ').take(2)).join(" ");
+    harness.settle().lines(watch).into_iter().map(head).collect()
+}
+
+/// Bug 910.
+#[test]
+fn what_a_fork_has_served_stands_at_both_copies_and_in_a_replay() {
+    // The lagging query grows first, or at the same cut.
+    for (seed, is_at_once) in [(8, false), (9, true)] {
+        let mut harness = Harness::with_quotas(seed, Quotas { rows: 100, ..Quotas::default() });
+        let [free, held] = ["links(_, x)", "tags(_, x)"].map(|body| harness.register("ann", body));
+        harness.cut().settle().hold(TAGS);
+        let [ahead, behind] = [free, held].map(|query| harness.watch("ann", &[query], Start::After(Cut(2))));
+        harness.write(TAGS, &rows("t", if is_at_once { 1 } else { 60 })).cut();
+        harness.write(TAGS, &rows("u", if is_at_once { 59 } else { 1 }));
+        harness.write(LINKS, &rows("a", 70)).cut().write(LINKS, "-ann:a0").cut();
+        let served = harness.settle().lines(ahead);
+        assert_eq!(served.len(), 3);
+
+        let events = kinds(harness.release(TAGS), behind);
+        assert!(events.last().unwrap().starts_with("Failed") && !events.contains(&"diff 4".into()), "{events:?}");
+        harness.expect(ahead, &[]);
+        harness.rebuild(COPIES[0]);
+        for copy in COPIES {
+            let replay = harness.subscribe(copy, harness.subscription("ann", &[free], Start::After(Cut(2))));
+            assert_eq!(harness.settle().lines(replay), served);
+        }
+    }
+}
+
+/// Bug 910.
+#[test]
+fn a_fork_leaves_the_lagging_queries_the_room_that_they_had() {
+    let mut harness = Harness::with_quotas(10, Quotas { rows: 100, ..Quotas::default() });
+    let [free, held] = ["links(_, x)", "tags(_, x)"].map(|body| harness.register("ann", body));
+    harness.write(TAGS, &rows("t", 60)).cut().settle().hold(TAGS);
+    let [ahead, behind] = [free, held].map(|query| harness.watch("ann", &[query], Start::After(Cut(2))));
+    assert_eq!(kinds(harness.write(LINKS, &rows("a", 40)).cut(), ahead), ["accepted", "diff 3"]);
+    harness.write(LINKS, "+ann:b").write(TAGS, "-ann:t0 +ann:u").cut().expect(ahead, &[]);
+    assert!(harness.release(TAGS).settle().lines(ahead)[0].starts_with("Failed"));
+    assert_eq!(kinds(&mut harness, behind), ["accepted", "diff 4"]);
 }
