@@ -65,7 +65,7 @@ A tenant made about 16 writes a second, each followed by a read, for 30 s. It th
 | before | 10 ms | 26 ms | 30 ms | 0.013, 0.006 |
 | beside the failed query | 11 ms | 28 ms | 43 ms | 0.035, 0.063 |
 
-An independent test on real processes compared about 1,200 merged diffs with a model, and found all exact. It also found three bugs, which are fixed. [Bug 910](bugs/bug-910-a-fork-serves-cuts-that-a-verdict-voids.md) is open.
+An independent test on real processes compared about 1,200 merged diffs with a model, and found all exact. It also found three bugs, which are fixed. [Bug 910](bugs/bug-910-a-fork-serves-cuts-that-a-verdict-voids.md) was fixed later.
 
 | bug | how it showed | fix |
 |---|---|---|
