@@ -1,7 +1,7 @@
-"""A query's diffs and cursors stand, though its tenant turns out to have been beyond its quota while another view lagged.
+"""A query's diffs and cursors stand, though its tenant turns out to have been beyond its quota while a view lagged.
 
-`steady` reads a program, whose copies are paused. `alarm` and `calm` read a source, and go on. Each of the first two comes to 600 rows,
-of a quota of 1,000.
+`steady` reads a program, whose copies are paused. `alarm` and `calm` read a source, and go on. Each of the first two
+comes to 600 rows, of a quota of 1,000.
 """
 
 import signal

@@ -1,6 +1,7 @@
 """An operator's query that has failed for a moment comes back for `partial=ok`, though another tenant still waits.
 
-The query lists the machines that a program has not approved. That program has set aside a tenant with more machines than the quota has rows.
+The query lists the machines that a program has not approved. That program has set aside a tenant with more machines
+than the quota has rows.
 """
 
 import pytest
@@ -8,7 +9,8 @@ from harness import Cluster, wait_for
 
 FILES = {
     "s.dl": ".decl vm(t: symbol, n: number)",
-    "p.dl": ".decl vm, approved(t: symbol, n: number) .input vm .output approved approved(t, n) :- vm(t, n), n * 2 < 2000.",
+    "p.dl": ".decl vm, approved(t: symbol, n: number) .input vm .output approved"
+    " approved(t, n) :- vm(t, n), n * 2 < 2000.",
     "network.toml": 'sources.s.schema = "s.dl"\nprograms.p = { rules = "p.dl", inputs.vm = "s.vm" }\n'
     'views.vm = { from = "s.vm", tenant_column = "t" }\nviews.approved = { from = "p.approved", tenant_column = "t" }\n'
     'quotas."".rows = 100',

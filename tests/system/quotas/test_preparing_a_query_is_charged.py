@@ -13,7 +13,8 @@ from harness import Cluster, events
 
 FILES = {
     "s.dl": ".decl e(t: symbol, n: number)",
-    "network.toml": 'sources.s.schema = "s.dl"\nviews.e = { from = "s.e", tenant_column = "t" }\nquotas.default.memory = "16MiB"',
+    "network.toml": 'sources.s.schema = "s.dl"\nviews.e = { from = "s.e", tenant_column = "t" }\n'
+    'quotas.default.memory = "16MiB"',
 }
 CYCLES = [2, 3, 5, 7, 11, 13]
 
@@ -21,7 +22,9 @@ CYCLES = [2, 3, 5, 7, 11, 13]
 def costly(seed):
     names, rng = list(string.ascii_letters.replace("p", "")[: sum(CYCLES)]), random.Random(seed)
     starts = [sum(CYCLES[:n]) for n in range(len(CYCLES))]
-    turned = [names[start + (n + 1) % length] for start, length in zip(starts, CYCLES) for n in range(length)]
+    turned = [
+        names[start + (n + 1) % length] for start, length in zip(starts, CYCLES, strict=True) for n in range(length)
+    ]
     columns, same = ",".join(f"c{n}:number" for n in range(len(names))), ",".join("n" * len(names))
     key = ",".join("n" if n in starts else "_" for n in range(len(names)))
     atoms = ",".join(f"w({','.join(rng.sample(names, len(names)))})" for _ in range(120))

@@ -1,7 +1,7 @@
 """With `partial=ok`, a subscription waits if one of its queries does not say whose each row is.
 
-`exposed` comes from a program, and `waived` from a source. The program sets acme aside, and one transaction then closes acme's machine
-and removes its waiver. No reader may have one half of that without the other.
+`exposed` comes from a program, and `waived` from a source. The program sets acme aside, and one transaction then closes
+acme's machine and removes its waiver. No reader may have one half of that without the other.
 """
 
 import time
