@@ -31,7 +31,18 @@ pub fn check_program(files: &[File]) -> Result<(), Diagnostics> {
 pub fn check_query(text: &str, is_view: impl Fn(&str) -> bool) -> Result<(), Diagnostics> {
     let file = File::new("query", text);
     check_comments(&file)?;
+    check_parameters(&file)?;
     check(&[file], &limits::QUERY, lints::bad_addresses, |text, name| is_declared(text, name) || is_view(name))
+}
+
+/// Refuses parameters of which subscriptions would [take no notice](crate::spells_parameters).
+fn check_parameters(file: &File) -> Result<(), Diagnostics> {
+    if crate::spells_parameters(&file.text) || !crate::has_parameters(&file.text) {
+        return Ok(());
+    }
+    let text = syntax::parse(std::slice::from_ref(file), &limits::QUERY, &mut Report::default());
+    let error = Diagnostic::new(file, text.parameters[0].0.span.bytes(), "`.param` is written as one word");
+    Err(error.with_help("take out what stands between the dot and `param`").into())
 }
 
 /// Refuses a file in which a comment would swallow what an editor shows as the next lines.

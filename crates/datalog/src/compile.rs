@@ -77,6 +77,7 @@ fn with_lints(files: &[File], limits: &'static limits::Limits, mut report: Repor
     let text = syntax::parse(files, limits, &mut Report::default());
     lints::single_variables(&text, &mut report);
     lints::doubtful_constants(&text, &mut report);
+    lints::unescaped_keys(&text, &mut report);
     report.diagnostics(files).0.into_iter().map(Diagnostic::into_warning).collect()
 }
 
@@ -87,7 +88,10 @@ pub(crate) fn checked(role: Role<'_>, files: &[File]) -> Result<check::Program, 
 pub(crate) fn checked_with_holes(role: Role<'_>, files: &[File], holes: &[u32]) -> Result<check::Program, Diagnostics> {
     let mut report = Report::default();
     let text = syntax::parse_with_holes(files, holes, role.limits(), &mut report);
-    let program = check::check(&text, role, Ranges::Whole, &mut report);
+    let mut program = check::check(&text, role, Ranges::Whole, &mut report);
+    if report.is_empty() {
+        lower::caught::count_overflows(&mut program, role.limits()).unwrap_or_else(|problem| report.add(problem));
+    }
     if report.is_empty() { Ok(program) } else { Err(report.diagnostics(files)) }
 }
 

@@ -35,5 +35,5 @@ pub use compile::{
 };
 pub use diagnostic::{Diagnostic, Diagnostics, File};
 pub use limits::{MAX_COLUMNS, MAX_QUERY_BYTES};
-pub use parameters::{has_parameters, scan_warning};
+pub use parameters::{has_parameters, scan_warning, spells_parameters};
 pub use reads_time::may_read_time;

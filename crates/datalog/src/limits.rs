@@ -1,6 +1,6 @@
 //! How large a text may be. Beyond any limit it is refused, with a diagnostic that names the limit.
 //!
-//! A query's limits keep a hostile tenant's text to some milliseconds of compiling. A program is the operator's, and its
+//! A query's limits keep a hostile tenant's text to some tens of milliseconds of compiling. A program is the operator's, and its
 //! limits only keep the compiler within a 2 MiB stack and a few seconds.
 
 use crate::problem::{Problem, Span};
@@ -16,8 +16,11 @@ pub(crate) const MAX_ERRORS: usize = 100;
 /// The rules that derive errors may take so many times the steps of a text.
 const ERROR_STEPS: usize = 8;
 
+/// A text in which faults are kept or looked for may come to so many times the rules and the steps, as those literals are not its author's.
+const FAULT_GROWTH: usize = 16;
+
 /// The limits that differ between programs and queries.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
     /// Of one file.
     pub bytes: usize,
@@ -54,6 +57,13 @@ pub(crate) const PROGRAM: Limits = Limits {
     rules: 16 << 20,
     steps: 1 << 30,
 };
+
+impl Limits {
+    /// Those of lowering a text whose expansion may have added literals for faults.
+    pub fn with_faults(&self) -> Limits {
+        Limits { rules: FAULT_GROWTH * self.rules, steps: FAULT_GROWTH * self.steps, ..*self }
+    }
+}
 
 /// What is left of [`Limits::steps`].
 pub(crate) struct Budget(usize);

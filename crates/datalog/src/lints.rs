@@ -1,6 +1,6 @@
 //! Slips of the pen that leave a rule valid: a variable that is used once, and a constant that is not what it is taken for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_plan::{
     Constant, Functor, Test,
@@ -42,11 +42,7 @@ pub(crate) fn doubtful_constants(text: &Text<'_>, report: &mut Report) {
         _ => None,
     };
     for call in text.rules.iter().flat_map(|rule| Uses::of(rule).calls) {
-        let pointer = match call {
-            Form::Generate(Members::Elements | Members::Keys, arguments) => symbol(&arguments[1]),
-            Form::Apply(Functor::Builtin(builtin), arguments) if builtin.takes_parsed() => symbol(&arguments[1]),
-            _ => None,
-        };
+        let pointer = pointer_of(call).and_then(symbol);
         if let Some((_, span)) = pointer.filter(|(text, _)| !json::is_pointer(text.as_bytes())) {
             let problem = Problem::new(span, "this is no JSON Pointer, so it finds nothing");
             report.add(problem.help("write one like \"/Tags/0/Key\", or \"\" for the whole document"));
@@ -71,6 +67,39 @@ pub(crate) fn doubtful_constants(text: &Text<'_>, report: &mut Report) {
     }
 }
 
+/// Reports each key of `json_keys` that `cat` puts into a pointer as it is.
+pub(crate) fn unescaped_keys(text: &Text<'_>, report: &mut Report) {
+    for uses in text.rules.iter().map(Uses::of) {
+        let mut waiting = Vec::from_iter(uses.calls.iter().filter_map(|call| pointer_of(call)));
+        let mut followed = BTreeSet::new();
+        while let Some(part) = waiting.pop() {
+            match &part.form {
+                Form::Apply(Functor::Cat, parts) => waiting.extend(parts),
+                Form::Variable(name) if followed.insert(name) => {
+                    waiting.extend(uses.equated.get(name).into_iter().flatten())
+                }
+                Form::Generate(Members::Keys, _) => report.add(
+                    Problem::new(
+                        part.span,
+                        "these keys become part of a pointer, which misses any that has a `/` or a `~`",
+                    )
+                    .help("escape each, as in `cat(\"/Tags\", json_pointer(key))`"),
+                ),
+                _ => {}
+            }
+        }
+    }
+}
+
+/// That of a functor of JSON.
+fn pointer_of<'r>(call: &'r Form<'r>) -> Option<&'r Expression<'r>> {
+    match call {
+        Form::Generate(Members::Elements | Members::Keys, arguments) => Some(&arguments[1]),
+        Form::Apply(Functor::Builtin(builtin), arguments) if builtin.takes_parsed() => Some(&arguments[1]),
+        _ => None,
+    }
+}
+
 /// How many arguments the bodies of a text give each relation, where they first name it.
 pub(crate) fn arities(text: &Text<'_>) -> BTreeMap<String, usize> {
     let atoms = text.rules.iter().flat_map(|rule| Uses::of(rule).atoms).rev();
@@ -90,6 +119,8 @@ struct Uses<'r> {
     atoms: Vec<&'r Atom<'r>>,
     addresses: Vec<&'r Expression<'r>>,
     calls: Vec<&'r Form<'r>>,
+    /// What each variable is equated with.
+    equated: BTreeMap<&'r str, Vec<&'r Expression<'r>>>,
 }
 
 impl<'r> Uses<'r> {
@@ -106,7 +137,14 @@ impl<'r> Uses<'r> {
                 self.atoms.push(atom);
                 self.arguments(test_named(atom.relation.text), &atom.arguments);
             }
-            Formula::Condition(Condition::Test(test, sides)) => self.arguments(Some(*test), &sides[..]),
+            Formula::Condition(Condition::Test(test, sides)) => {
+                for (side, other) in sides.iter().zip(sides.iter().rev()) {
+                    if let (Test::Equal, Form::Variable(name)) = (test, &side.form) {
+                        self.equated.entry(name).or_default().push(other);
+                    }
+                }
+                self.arguments(Some(*test), &sides[..])
+            }
             Formula::Condition(Condition::Truth(..)) => {}
             Formula::Not(inner) => self.formula(inner),
             Formula::All(parts) | Formula::Any(parts) => parts.iter().for_each(|part| self.formula(part)),

@@ -16,8 +16,13 @@ use crate::{
 
 /// Whether a query that compiles has any. It only parses the text.
 pub fn has_parameters(text: &str) -> bool {
-    text.contains(".param")
+    text.contains("param")
         && !syntax::parse(&[File::new("query", text)], &QUERY, &mut Report::default()).parameters.is_empty()
+}
+
+/// Whether a query with parameters spells `.param` in one piece. Up to format 12, the registry's entries took no notice of any other.
+pub fn spells_parameters(text: &str) -> bool {
+    text.contains(".param")
 }
 
 /// Says so if each read of a query goes through all of some view.

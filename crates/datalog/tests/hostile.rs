@@ -37,6 +37,12 @@ fn shapes(size: usize) -> Vec<String> {
         format!("n = {}", nest("count : { notes(_, _), m < ", "1", " }")),
         format!("n = {}", nest("max x : { notes(s, x), x < ", "1", " }")),
         format!("n = {}", nest("min ", "m", " : notes(_, _)")),
+        format!("n = coalesce(1 / m{})", ", 1 / range(0, m)".repeat(size)),
+        format!("n = {}", nest("coalesce(1 / m, 1 / range(0, ", "m", "))")),
+        format!("n = coalesce({}, 0)", nest("1 / range(0, ", "m", ")")),
+        format!("n = {}", nest("coalesce(sum x * x : { notes(_, x), x < ", "1", " }, 0)")),
+        format!("n = m, !notes(s, {})", nest("m / range(0, ", "m", ")")),
+        format!("n = {}", nest("count : { notes(_, _), m != 1 / range(0, ", "1", ") }")),
         nest("", "n = m", ", notes(s, m)"),
         nest("", "n = m", ", (m = 1 ; m < 2)"),
         nest("", "n = m", ", m < count : { notes(_, x), x < m }"),
@@ -139,6 +145,24 @@ fn mutated_programs_compile_or_are_refused() {
             if let Err(errors) = compile(&[File::new("mutant.dl", pieces.concat())]) {
                 assert!(errors.to_string().starts_with("error: "));
             }
+        }
+    }
+}
+
+#[test]
+fn a_constant_of_the_wrong_type_is_refused_where_it_is_folded_before_it_is_typed() {
+    for functor in [
+        "strlen(1)",
+        "to_number(1)",
+        "cat(1, 2)",
+        "substr(1, 2, 3)",
+        "to_time(1)",
+        "to_decimal(1, 2)",
+        "json_number(1, 2)",
+        "ip_family(1)",
+    ] {
+        for test in [format!("now() - {functor} < n"), format!("n = coalesce({functor}, range(0, {functor}))")] {
+            assert!(query(&format!("answer(n) :- notes(_, n), {test}.")).is_err(), "{test}");
         }
     }
 }

@@ -120,3 +120,13 @@ fn a_constant_of_which_a_functor_drops_a_part_or_makes_nothing_is_warned_of() {
     }
     assert_eq!([r#"to_number("0x1f")"#, r#"json_number(_s, "/port")"#].map(warning), ["", ""]);
 }
+
+#[test]
+fn a_key_that_is_put_into_a_pointer_without_its_escapes_is_warned_of() {
+    let is_warned_of = |pointer: &str| {
+        let rule = format!(r#"d(a, json_number(s, {pointer})) :- name(a, s), k = json_keys(s, "/a"), k != ""."#);
+        all_warnings(&rule).concat().contains("json_pointer")
+    };
+    let pointers = [r#"cat("/a/", k)"#, r#"cat("/", json_keys(s, ""), "/b")"#, r#"cat("/a", json_pointer(k))"#];
+    assert_eq!(pointers.map(is_warned_of), [true, true, false]);
+}

@@ -16,7 +16,7 @@ const CIDR_WORK: usize = 8;
 #[inline]
 pub fn of_test(test: Test, a: Value, b: Value, patterns: &mut Patterns) -> usize {
     match (test, a) {
-        (Test::Matches | Test::NotMatches, Value::Symbol(pattern)) => {
+        (_, Value::Symbol(pattern)) if test.has_pattern() => {
             let compiled = patterns.compiled();
             let steps = patterns.states(pattern) * (1 + length(b));
             PATTERN_WORK * (patterns.compiled() - compiled) + (length(a) + steps) / STATES_PER_WORK

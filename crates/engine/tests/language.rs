@@ -333,3 +333,42 @@ fn no_order_of_a_recursive_rules_literals_is_refused_if_another_is_taken() {
         assert_eq!(evaluate(&rules, &stops, &[]), Ok(BTreeSet::from([1, 2, 3, 4])), "{rules}");
     }
 }
+
+#[test]
+fn coalesce_passes_over_an_aggregate_that_overflows_and_needs_no_fallback_that_it_does_not_use() {
+    let value = |expression: &str| {
+        let found = evaluate(&format!("answer({expression}) :- r(x, _)."), &[[7, 0]], &[[1, MAX], [2, MAX]]);
+        found.map(Vec::from_iter).ok()
+    };
+    for (expression, expected) in [
+        ("coalesce(sum b : s(_, b), -1)", Some(vec![-1])),
+        ("coalesce(sum b * 2 : s(1, b), -1)", Some(vec![-1])),
+        ("coalesce(count : { s(a, b), a + b > 0 }, -1)", Some(vec![-1])),
+        ("coalesce(count : { s(a, b), a + b > 0, a > 2 }, -1)", Some(vec![0])),
+        ("coalesce(count : { s(_, _), sum b : s(_, b) > 0 }, -1)", Some(vec![-1])),
+        ("coalesce(count : s(1 / (x - 7), _), -1)", Some(vec![-1])),
+        ("coalesce(x, sum b : s(_, b))", Some(vec![7])),
+        ("coalesce(x, min b : s(x, b))", Some(vec![7])),
+        ("sum coalesce(a, range(0, 3)) : s(a, _)", Some(vec![3])),
+        ("coalesce(x / 0, min b : s(x, b))", Some(vec![])),
+        ("coalesce(x / 0, range(0, 2))", Some(vec![0, 1])),
+        ("coalesce(x / 0, sum b : s(_, b))", None),
+        ("coalesce(x / 0, max b + 1 : s(_, b))", None),
+        ("coalesce(x / 0, range(0, x ^ 99))", None),
+    ] {
+        assert_eq!(value(expression), expected, "{expression}");
+    }
+}
+
+#[test]
+fn a_fallback_in_a_recursion_may_be_a_min_over_nothing() {
+    let rules = "answer(0). answer(coalesce(a / b, min z : { s(z, _), z > x })) :- answer(x), r(a, b).";
+    let answer = |r| Vec::from_iter(evaluate(rules, r, &[[2, 0], [4, 0]]).unwrap());
+    assert_eq!([answer(&[[1, 0]]), answer(&[[9, 1]])], [vec![0, 2, 4], vec![0, 9]]);
+}
+
+#[test]
+fn a_witness_needs_its_aggregate_even_in_a_fallback() {
+    let rules = "answer(coalesce(x, min b : s(w, b)) + w) :- r(x, _).";
+    assert_eq!(evaluate(rules, &[[10, 0]], &[[1, 5], [2, 3]]), Ok([12].into()));
+}

@@ -2,7 +2,9 @@
 
 use std::fmt;
 
-use crate::plan::{Aggregate, Atom, Constant, Expression, Functor, Length, Literal, Plan, Range, Rule, Term, Variable};
+use crate::plan::{
+    Aggregate, Atom, Constant, Expression, Functor, Length, Literal, Plan, Range, Rule, Term, Variable, Yields,
+};
 
 impl fmt::Display for Plan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -43,8 +45,11 @@ impl Plan {
                 };
                 format!("{variable} = range({}){length}", list([from, to].into_iter().chain(step)))
             }
-            Literal::Aggregate(Aggregate { result, fold, atom }) => {
+            Literal::Aggregate(Aggregate { result, fold, yields: Yields::Value, atom }) => {
                 format!("{result} = {fold:?} : {}", self.atom(atom))
+            }
+            Literal::Aggregate(Aggregate { result, fold, yields, atom }) => {
+                format!("{result} = {yields:?} of {fold:?} : {}", self.atom(atom))
             }
         }
     }

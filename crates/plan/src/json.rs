@@ -28,6 +28,8 @@ pub const MAX_BYTES: usize = MAX_CAT_BYTES;
 pub const MAX_DEPTH: usize = 128;
 
 const FIELD_BYTES: usize = 4;
+/// A key with up to so many `/` is looked for where a pointer finds nothing.
+const MAX_UNESCAPED_SLASHES: usize = 8;
 const FIELD_BITS: usize = 7;
 
 /// Why a text is not taken as JSON.
@@ -269,7 +271,23 @@ impl<'a> Node<'a> {
         let footer = footer.ok_or(Fault::Undefined)?;
         let (text, tables) = parsed.split_at(field_at(parsed, footer));
         let root = Node { text, table: field_at(parsed, footer + FIELD_BYTES), tables };
-        pointer.split(|&byte| byte == b'/').skip(1).try_fold(root, Node::step).ok_or(Fault::Missing)
+        let (mut node, mut rest) = (root, pointer);
+        while let [_slash, steps @ ..] = rest {
+            let token;
+            (token, rest) = steps.split_at(memchr::memchr(b'/', steps).unwrap_or(steps.len()));
+            node = node.step(token).ok_or_else(|| node.fault_of(steps))?;
+        }
+        Ok(node)
+    }
+
+    /// Why the first of some steps finds nothing. If several together spell a key, they were meant for it and lack its escapes.
+    fn fault_of(self, steps: &[u8]) -> Fault {
+        let mut ends = memchr::memchr_iter(b'/', steps).chain([steps.len()]).skip(1).take(MAX_UNESCAPED_SLASHES);
+        if self.is_object() && ends.any(|end| self.step(&steps[..end]).is_some()) {
+            Fault::Undefined
+        } else {
+            Fault::Missing
+        }
     }
 
     fn step(self, token: &[u8]) -> Option<Node<'a>> {
@@ -340,4 +358,16 @@ pub(crate) fn text_of<'a>(string: &'a [u8], scratch: &'a mut Vec<u8>) -> &'a [u8
 pub fn is_pointer(text: &[u8]) -> bool {
     let mut after_tildes = text.split(|&byte| byte == b'~').skip(1);
     matches!(text, [] | [b'/', ..]) && after_tildes.all(|rest| matches!(rest, [b'0' | b'1', ..]))
+}
+
+/// Appends the step of a JSON Pointer that leads to the member with this key.
+pub fn put_step(key: &[u8], out: &mut Vec<u8>) {
+    out.push(b'/');
+    for byte in key {
+        out.extend_from_slice(match byte {
+            b'~' => b"~0",
+            b'/' => b"~1",
+            _ => std::slice::from_ref(byte),
+        });
+    }
 }

@@ -43,6 +43,8 @@ pub struct Plan {
     pub negates_range: bool,
     /// Whether a `count` or `sum` in its text has a literal that several numbers of a range may satisfy. Before 0.7.0, each of them counted.
     pub counts_range: bool,
+    /// Whether its text has a generator, an aggregate or a parameter in a place where that could mean something else before format 13.
+    pub changed_in_13: bool,
 }
 
 impl Plan {
@@ -268,6 +270,11 @@ pub enum Constant {
 }
 
 impl Constant {
+    /// 0, or the empty symbol.
+    pub fn default_of(kind: Type) -> Constant {
+        if kind == Type::Symbol { Constant::Symbol("".into()) } else { Constant::Number(0) }
+    }
+
     /// Its type.
     pub fn kind(&self) -> Type {
         match self {
@@ -421,8 +428,21 @@ pub struct Aggregate {
     pub result: Variable,
     /// How the rows are summed up.
     pub fold: Fold,
+    /// What it gives where the fold has no value.
+    pub yields: Yields,
     /// Its variables are the group, and are needed. Rows that differ only in a [`Term::Any`] column each count.
     pub atom: Atom,
+}
+
+/// What an aggregate gives for a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Yields {
+    /// The fold's value. Without one, the literal does not hold.
+    Value,
+    /// That, or else the [default](Constant::default_of) of its type.
+    ValueOrDefault(Type),
+    /// 1 if the fold has no value, or else 0.
+    Lack,
 }
 
 /// A summary of a group of rows. A column is given by its index in the atom.
@@ -468,6 +488,8 @@ pub enum Test {
     Matches,
     /// `!match(a, b)`
     NotMatches,
+    /// The pattern a is bad, whatever b is. No text can spell it.
+    BadPattern,
     /// `cidr_contains(a, b)`: the address or block b lies within the block a. It fails if either is something else.
     CidrContains,
     /// `!cidr_contains(a, b)`
@@ -497,6 +519,7 @@ impl Expression {
         arguments[caught..].iter().for_each(|argument| argument.visit_overflows(visit));
         let may_overflow = match (functor, &arguments[..]) {
             (Functor::Divide, [_, Expression::Constant(divisor)]) => *divisor == Constant::Number(-1),
+            (Functor::Raise { overflows }, _) => *overflows,
             (Functor::Remainder | Functor::Cat | Functor::Substr | Functor::Builtin(_), _) => false,
             _ => functor.partial().is_some(),
         };
@@ -587,6 +610,13 @@ pub enum Functor {
     Coalesce,
     /// Of any value: 0.
     Zero,
+    /// Of three numbers: the second if the first is 0, or else the third.
+    IfZero,
+    /// Of any value, and the number of a [`Fault`](crate::value::Fault): that value if the number is 0. Otherwise it has that fault.
+    Raise {
+        /// Whether the fault may be an overflow.
+        overflows: bool,
+    },
 }
 
 /// The functors of a text that have no value for some arguments.
@@ -605,6 +635,7 @@ pub enum Partial {
     Substr,
     ToNumber,
     Builtin(Builtin),
+    Raise,
 }
 
 /// One of the arguments of `cidr_contains`.

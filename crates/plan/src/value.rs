@@ -44,7 +44,7 @@ impl Functor {
     /// The type of the result, given that of the first argument.
     pub fn result(self, first: Type) -> Type {
         match self {
-            Functor::Min | Functor::Max | Functor::Coalesce => first,
+            Functor::Min | Functor::Max | Functor::Coalesce | Functor::Raise { .. } => first,
             Functor::Builtin(builtin) => builtin.result(),
             Functor::Total(partial) => partial.functor().result(first),
             Functor::Cat | Functor::Substr | Functor::ToString => Type::Symbol,
@@ -77,6 +77,8 @@ impl Functor {
             (Functor::Builtin(builtin), _) => builtin.apply(arguments, scratch).ok(),
             (Functor::Coalesce, _) => Some(arguments[0]),
             (Functor::Zero, _) => Some(Number(0)),
+            (Functor::IfZero, &[Number(test), if_zero, otherwise]) => Some(if test == 0 { if_zero } else { otherwise }),
+            (Functor::Raise { .. }, &[value, Number(fault)]) => (fault == 0).then_some(value),
             (Functor::Total(partial), _) => Some(partial.total(arguments, scratch)),
             (Functor::FaultOf(partial), _) => Some(Number(partial.fault_number(arguments))),
             (_, &[Number(a)]) => self.apply_to_numbers(a, 0).map(Number),
@@ -151,6 +153,7 @@ impl Functor {
             Functor::FirstNonzero => Some(if a != 0 { a } else { b }),
             Functor::Coalesce => Some(a),
             Functor::Zero => Some(0),
+            Functor::Raise { .. } => (b == 0).then_some(a),
             Functor::Cat
             | Functor::Builtin(_)
             | Functor::Strlen
@@ -161,6 +164,7 @@ impl Functor {
             | Functor::CidrKey(_)
             | Functor::PrefixHash
             | Functor::BytesAt
+            | Functor::IfZero
             | Functor::InRange
             | Functor::OnStep
             | Functor::Before => {
@@ -244,6 +248,11 @@ pub fn ignored_by_to_number(text: &[u8]) -> &[u8] {
 }
 
 impl Test {
+    /// Whether its first value is a pattern.
+    pub fn has_pattern(self) -> bool {
+        matches!(self, Test::Matches | Test::NotMatches | Test::BadPattern)
+    }
+
     /// Whether two values of one type pass. Only a bad pattern gives no answer.
     #[inline]
     pub fn holds(self, a: Value<'_>, b: Value<'_>, patterns: &mut Patterns) -> Option<bool> {
@@ -256,6 +265,7 @@ impl Test {
             (Test::NotContains, Value::Symbol(a), Value::Symbol(b)) => Some(!is_within(a, b)),
             (Test::Matches, Value::Symbol(a), Value::Symbol(b)) => patterns.matches(a, b),
             (Test::NotMatches, Value::Symbol(a), Value::Symbol(b)) => patterns.matches(a, b).map(|matches| !matches),
+            (Test::BadPattern, Value::Symbol(a), _) => Some(patterns.matches(a, b"").is_none()),
             (Test::CidrContains, Value::Symbol(a), Value::Symbol(b)) => Some(cidr_contains(a, b)),
             (Test::NotCidrContains, Value::Symbol(a), Value::Symbol(b)) => Some(!cidr_contains(a, b)),
             (Test::StartsWith, Value::Symbol(a), Value::Symbol(b)) => Some(a.starts_with(b)),

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use cutwater_plan::{Constant, Functor, RelationId, Test, Variable};
+use cutwater_plan::{Constant, Functor, RelationId, Test, Variable, value::Fault};
 use cutwater_rows::Type;
 
 use crate::{problem::Span, syntax::Summary};
@@ -43,6 +43,8 @@ pub(crate) enum Literal {
 #[derive(Clone, Debug)]
 pub(crate) struct Aggregate {
     pub result: Variable,
+    /// Of its result, once the clause is typed.
+    pub kind: Type,
     pub summary: Summary,
     pub target: Expression,
     pub body: Vec<Literal>,
@@ -52,8 +54,24 @@ pub(crate) struct Aggregate {
     pub witnesses: Vec<(Variable, Variable)>,
     /// Of a `count` or `sum`, the numbers of the body's ranges of which several may fit. Ways that differ only in those are one.
     pub existential: BTreeSet<Variable>,
+    pub purpose: Purpose,
     pub span: Span,
 }
+
+/// What an aggregate is for, which decides what becomes of a group without a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// Without a value it does not hold, and an overflow in it is an error.
+    Plain,
+    /// It is within a `coalesce`, and holds for every group. Without a value its result is arbitrary, and this variable is not 0
+    /// but its [`Aggregate::lack`]. It has no witnesses.
+    Caught(Variable),
+    /// It counts the ways in which some other literal meets a fault. It is no error itself, and no premise of an explanation.
+    Faults,
+}
+
+/// The number that stands for a `min` or `max` over nothing, beside those of [`Fault`].
+pub(crate) const EMPTY: i64 = 8;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Expression {
@@ -89,6 +107,11 @@ fn visit_reads(body: &[Literal], through: Option<&'static str>, visit: &mut impl
 }
 
 impl Literal {
+    /// `variable = value`
+    pub fn define(variable: Variable, value: Expression) -> Literal {
+        Literal::Test(Test::Equal, [Expression::of(variable, value.span), value])
+    }
+
     /// Visits the variables that are written in the literal's own scope, which leaves out an aggregate's inside.
     pub fn visit_variables(&self, visit: &mut impl FnMut(Variable)) {
         match self {
@@ -100,7 +123,7 @@ impl Literal {
                     argument.visit_variables(visit);
                 }
             }
-            Literal::Aggregate(aggregate) => visit(aggregate.result),
+            Literal::Aggregate(aggregate) => [aggregate.result].into_iter().chain(aggregate.fault()).for_each(visit),
         }
     }
 
@@ -136,9 +159,31 @@ impl Literal {
 }
 
 impl Aggregate {
-    /// The variables outside it to which it gives values: its result and its witnesses.
+    /// `result = count : { body }`, without a group yet.
+    pub fn count(result: Variable, body: Vec<Literal>, purpose: Purpose, span: Span) -> Aggregate {
+        let (summary, target) = (Summary::Count, Expression::number(1, span));
+        let (group, witnesses, existential) = Default::default();
+        Aggregate { result, kind: Type::Number, summary, target, body, group, witnesses, existential, purpose, span }
+    }
+
+    /// The variables outside it to which it gives values: its result, its witnesses and its fault.
     pub fn results(&self) -> impl Iterator<Item = Variable> {
-        self.witnesses.iter().map(|&(_, outer)| outer).chain([self.result])
+        self.witnesses.iter().map(|&(_, outer)| outer).chain([self.result]).chain(self.fault())
+    }
+
+    /// That of one which is [caught](Purpose::Caught).
+    pub fn fault(&self) -> Option<Variable> {
+        if let Purpose::Caught(fault) = self.purpose { Some(fault) } else { None }
+    }
+
+    /// Whether an explanation shows it: it is written, and has a value.
+    pub fn is_premise(&self, is_zero: impl FnOnce(Variable) -> bool) -> bool {
+        self.purpose != Purpose::Faults && self.fault().is_none_or(is_zero)
+    }
+
+    /// The number that says why a group has no value.
+    pub fn lack(&self) -> i64 {
+        if self.summary.selects() { EMPTY } else { Fault::Overflow as i64 }
     }
 
     /// The variables that tell its ways apart, unless all do.
@@ -187,6 +232,20 @@ impl Atom {
 impl Expression {
     pub fn new(form: Form, span: Span) -> Expression {
         Expression { form, cast: None, span }
+    }
+
+    pub fn number(number: i64, span: Span) -> Expression {
+        Expression::new(Form::Constant(Constant::Number(number)), span)
+    }
+
+    pub fn of(variable: Variable, span: Span) -> Expression {
+        Expression::new(Form::Variable(variable), span)
+    }
+
+    /// With the span of its first argument.
+    pub fn apply<const N: usize>(functor: Functor, arguments: [Expression; N]) -> Expression {
+        let span = arguments[0].span;
+        Expression::new(Form::Apply(functor, arguments.into()), span)
     }
 
     /// The variable, if that is all there is to it.

@@ -2,10 +2,11 @@
 //!
 //! "The literals that need its value" are then those that cannot be run without that literal, as for an aggregate.
 
-use cutwater_plan::{Functor, Test, Variable};
+use cutwater_plan::{Constant, Functor, Test, Variable};
 use cutwater_rows::Type;
 
-use super::{Clause, Expression, Form, Literal, folding};
+use super::{Aggregate, Clause, Expression, Form, Literal, Purpose, folding};
+use crate::syntax::Summary;
 
 /// The body with its computations, though not with those within its aggregates. `types` gains their variables.
 pub(crate) fn with_computations(body: &[Literal], types: &mut Vec<Type>) -> Vec<Literal> {
@@ -43,7 +44,15 @@ impl Literal {
             }
             Literal::Test(_, sides) => sides.iter().any(Expression::may_overflow),
             Literal::Range(_, bounds) => bounds.iter().any(Expression::may_overflow),
-            Literal::Aggregate(it) => it.target.may_overflow() || it.body.iter().any(Literal::computes),
+            Literal::Aggregate(it) => it.purpose == Purpose::Plain && it.computes(),
+        }
+    }
+
+    /// Whether it may meet an error: an expression or a sum that does not fit.
+    pub fn may_fail(&self) -> bool {
+        match self {
+            Literal::Aggregate(it) => it.purpose == Purpose::Plain && it.may_overflow(),
+            _ => self.computes(),
         }
     }
 
@@ -66,6 +75,17 @@ impl Literal {
     }
 }
 
+impl Aggregate {
+    fn computes(&self) -> bool {
+        self.target.may_overflow() || self.body.iter().any(Literal::computes)
+    }
+
+    /// Whether its total may, or anything in it.
+    pub fn may_overflow(&self) -> bool {
+        self.summary == Summary::Sum || self.target.may_overflow() || self.body.iter().any(Literal::may_fail)
+    }
+}
+
 impl Expression {
     pub fn may_overflow(&self) -> bool {
         let mut found = false;
@@ -76,10 +96,13 @@ impl Expression {
     /// Whether it may have no value for another reason.
     pub fn may_be_undefined(&self) -> bool {
         let Form::Apply(functor, arguments) = &self.form else { return false };
-        let only_overflows = matches!(
-            functor,
-            Functor::Negate | Functor::Add | Functor::Subtract | Functor::Multiply | Functor::Saturating(..)
-        );
+        let only_overflows = match functor {
+            Functor::Negate | Functor::Add | Functor::Subtract | Functor::Multiply | Functor::Saturating(..) => true,
+            Functor::Divide | Functor::Remainder => {
+                matches!(arguments[1].form, Form::Constant(Constant::Number(divisor)) if divisor != 0)
+            }
+            _ => false,
+        };
         functor.partial().is_some() && !only_overflows || arguments.iter().any(Expression::may_be_undefined)
     }
 

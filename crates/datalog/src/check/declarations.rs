@@ -21,6 +21,7 @@ pub(super) struct Declarations<'t, 'v> {
     /// Whether any rule so far does.
     pub negates_range: bool,
     pub counts_range: bool,
+    pub changed_in_13: bool,
     pub relations: Vec<Relation>,
     pub transfers: Vec<Transfer>,
     /// The clauses that `eqrel` stands for.
@@ -40,6 +41,7 @@ impl<'t, 'v> Declarations<'t, 'v> {
             ranges,
             negates_range: false,
             counts_range: false,
+            changed_in_13: false,
             relations: Vec::new(),
             transfers: Vec::new(),
             implied: Vec::new(),

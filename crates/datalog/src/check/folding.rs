@@ -1,7 +1,7 @@
 //! Constant folding, which gives a checked expression the form that it has in a plan.
 
-use cutwater_plan::{Constant, Expression};
-use cutwater_rows::Value;
+use cutwater_plan::{Constant, Expression, Functor};
+use cutwater_rows::{Type, Value};
 
 use crate::check;
 
@@ -16,12 +16,21 @@ pub(crate) fn expression(checked: &check::Expression) -> Expression {
                 Expression::Constant(Constant::Number(number)) => Some(Value::Number(*number)),
                 _ => None,
             });
-            let numbers = numbers.collect::<Option<Vec<_>>>();
+            // Expansion folds what has yet to be typed.
+            let numbers = numbers.collect::<Option<Vec<_>>>().filter(|_| !takes_symbols(*functor));
             let mut scratch = Vec::new();
             match numbers.and_then(|numbers| functor.apply(&numbers, &mut scratch)) {
                 Some(Value::Number(number)) => Expression::Constant(Constant::Number(number)),
                 _ => Expression::Apply(*functor, arguments),
             }
         }
+    }
+}
+
+fn takes_symbols(functor: Functor) -> bool {
+    match functor {
+        Functor::Total(partial) | Functor::FaultOf(partial) => takes_symbols(partial.functor()),
+        Functor::Builtin(builtin) => builtin.parameters()[0] == Type::Symbol,
+        _ => matches!(functor, Functor::Cat | Functor::Strlen | Functor::Substr | Functor::ToNumber),
     }
 }

@@ -8,6 +8,7 @@ mod clause;
 pub(crate) mod computations;
 mod declarations;
 mod expansion;
+pub(crate) mod faults;
 pub(crate) mod folding;
 mod monotonicity;
 mod scopes;
@@ -17,7 +18,7 @@ mod types;
 
 use std::collections::BTreeSet;
 
-pub(crate) use clause::{Aggregate, Atom, Clause, Expression, Form, Literal, dependents};
+pub(crate) use clause::{Aggregate, Atom, Clause, EMPTY, Expression, Form, Literal, Purpose, dependents};
 use cutwater_plan::{Column, Relation, RelationId, clock};
 use declarations::Declarations;
 pub(crate) use subsumption::Subsumptions;
@@ -69,6 +70,7 @@ pub(crate) struct Program {
     pub transfers: Vec<Transfer>,
     pub negates_range: bool,
     pub counts_range: bool,
+    pub changed_in_13: bool,
 }
 
 impl Program {
@@ -115,7 +117,7 @@ pub(crate) fn check<'t>(text: &Text<'t>, role: Role<'_>, ranges: Ranges, report:
             report.add(problem);
         }
     }
-    let Declarations { relations, transfers, negates_range, counts_range, .. } = declarations;
+    let Declarations { relations, transfers, negates_range, counts_range, changed_in_13, .. } = declarations;
     let strata = stratify(&relations, &clauses, report);
     for clause in &mut clauses {
         if let Err(problem) = monotonicity::check(clause, &subsumptions, &strata) {
@@ -126,7 +128,7 @@ pub(crate) fn check<'t>(text: &Text<'t>, role: Role<'_>, ranges: Ranges, report:
         let help = "declare a relation for the answer, and name it in an `.output` line";
         report.add(Problem::new(Span::default(), "the query has no output").help(help));
     }
-    Program { relations, clauses, subsumptions, strata, transfers, negates_range, counts_range }
+    Program { relations, clauses, subsumptions, strata, transfers, negates_range, counts_range, changed_in_13 }
 }
 
 /// An error that is returned ends the checking of the rule; one that is reported does not.
@@ -142,7 +144,7 @@ fn check_rule<'t>(
     for head in &rule.heads {
         for conditions in &alternatives {
             let Some(mut draft) = expansion::draft(head, conditions, declarations, budget, report)? else { continue };
-            scopes::resolve(&mut draft);
+            declarations.changed_in_13 |= scopes::resolve(&mut draft);
             clauses.extend(types::infer(draft, rule.span, &declarations.relations, report));
         }
     }

@@ -15,7 +15,7 @@ use crate::{
 
 /// If it gives no clause, an error has been reported.
 pub(super) fn infer(draft: Draft<'_>, rule: Span, relations: &[Relation], report: &mut Report) -> Option<Clause> {
-    let Draft { head, mut body, names } = draft;
+    let Draft { head, mut body, names, .. } = draft;
     let mut typer = Typer { relations, names: &names, types: vec![None; names.len()], report, failed: false };
     typer.scope(&mut body, head.arguments.iter().flatten());
     typer.check_atom(&head);
@@ -125,6 +125,8 @@ impl Typer<'_, '_> {
         let wanted = (aggregate.summary == Summary::Sum).then_some(Type::Number);
         self.check(&aggregate.target, wanted, || "`sum` adds numbers".to_owned());
         self.bind_result(aggregate.result, wanted.or(self.type_of(&aggregate.target)));
+        aggregate.kind = self.types[aggregate.result.0].expect("it has just been bound");
+        self.bind(aggregate.fault(), Some(Type::Number));
     }
 
     /// None if a variable in it is not grounded.
@@ -237,9 +239,11 @@ impl Typer<'_, '_> {
     }
 
     fn check_arguments(&mut self, functor: Functor, arguments: &[Expression]) -> Option<Type> {
+        let written = if let Functor::Total(it) | Functor::FaultOf(it) = functor { it.functor() } else { functor };
         let mut first = None;
         for (index, argument) in arguments.iter().enumerate() {
-            let (wanted, reason) = match functor {
+            let (wanted, reason) = match written {
+                Functor::Zero | Functor::Raise { .. } => (None, ""),
                 Functor::Min | Functor::Max => (first, "it is compared with one"),
                 Functor::Coalesce => (first, "the arguments of `coalesce` have one type"),
                 Functor::Builtin(builtin) => (Some(builtin.parameters()[index]), "this functor takes one here"),
@@ -247,7 +251,9 @@ impl Typer<'_, '_> {
                 Functor::Cat | Functor::Strlen | Functor::Substr | Functor::ToNumber => {
                     (Some(Type::Symbol), "this functor takes symbols")
                 }
-                Functor::InRange | Functor::OnStep | Functor::Before => (Some(Type::Number), "a `range` has numbers"),
+                Functor::InRange | Functor::OnStep | Functor::Before | Functor::IfZero => {
+                    (Some(Type::Number), "a `range` has numbers")
+                }
                 _ => (Some(Type::Number), "this operation takes numbers"),
             };
             let found = self.check(argument, wanted, || reason.to_owned());

@@ -3,7 +3,8 @@
 //! If the body is a plain atom, that is the relation. Otherwise the body becomes the rule of a new relation, its *rows*,
 //! with a column for each variable of the group and of its own. Witnesses are found by joining with the rows again.
 
-use cutwater_plan::{Aggregate, Atom, Expression, Fold, Literal, Term, Test, Variable};
+use cutwater_plan::{Aggregate, Atom, Constant, Expression, Fold, Functor, Literal, Term, Test, Variable, Yields};
+use cutwater_rows::Type;
 
 use super::{Lowering, expression, variables};
 use crate::{check, problem::Problem, syntax::Summary};
@@ -40,7 +41,21 @@ impl Lowering<'_> {
             |variable| if aggregate.group.contains(&variable) { Term::Variable(variable) } else { Term::Any };
         let mut atom = rows.clone();
         variables::substitute_atom(&mut atom, &mut |variable| in_group(variable));
-        literals.push(Literal::Aggregate(Aggregate { result: aggregate.result, fold, atom }));
+        let mut yields = Yields::Value;
+        if let Some(fault) = aggregate.fault() {
+            let lacks = self.add_variable(Type::Number);
+            literals.push(Literal::Aggregate(Aggregate {
+                result: lacks,
+                fold,
+                yields: Yields::Lack,
+                atom: atom.clone(),
+            }));
+            let [none, lack] = [0, aggregate.lack()].map(|it| Expression::Constant(Constant::Number(it)));
+            let number = Expression::Apply(Functor::IfZero, vec![Expression::Variable(lacks), none, lack]);
+            literals.push(Literal::Test(Test::Equal, Expression::Variable(fault), number));
+            yields = Yields::ValueOrDefault(aggregate.kind);
+        }
+        literals.push(Literal::Aggregate(Aggregate { result: aggregate.result, fold, yields, atom }));
         if !aggregate.witnesses.is_empty() {
             literals.extend(witnesses(aggregate, rows, target, in_group));
         }

@@ -37,7 +37,14 @@ pub(super) fn assemble(
     }
     strata.shrink_to_fit();
     relations.shrink_to_fit();
-    Plan { relations, strata, errors: errors.map(|errors| ids[errors.0]), negates_range: false, counts_range: false }
+    Plan {
+        relations,
+        strata,
+        errors: errors.map(|errors| ids[errors.0]),
+        negates_range: false,
+        counts_range: false,
+        changed_in_13: false,
+    }
 }
 
 /// Pairs of a head and a relation in its body, sorted.

@@ -3,11 +3,11 @@
 //! A functor of JSON is written with `Parse(d)` for its document. That always has a value, so it can be taken out of any expression,
 //! even a `coalesce`. This is done last, as the other rewrites look for expressions of an atom's own variables.
 
-use cutwater_plan::{Expression, Functor, Literal, Test, Variable, value::Builtin};
+use cutwater_plan::{Expression, Functor, Literal, Partial, Test, Variable, value::Builtin};
 use cutwater_rows::Type;
 
 use super::{Lowering, variables, variables::Part};
-use crate::check::{self, Aggregate, Form};
+use crate::check::{self, Aggregate, Form, Purpose};
 
 impl Lowering<'_> {
     /// Gives each parsed document of an ordered body a variable, which is defined just before its first use.
@@ -25,9 +25,13 @@ impl Lowering<'_> {
 
     /// An aggregate over a generator is taken for each document. Its rows would then have no tenant, and one tenant's documents
     /// could fail a program for all. So its group gains the symbols of an atom of the `body` from which the document comes.
+    /// So does that of a negation's probe, which reads no relation either.
     pub(super) fn with_owner_of_documents(&self, aggregate: &Aggregate, body: &[Literal]) -> Option<Aggregate> {
-        let generates = |literal: &check::Literal| matches!(literal, check::Literal::Range(_, bounds) if matches!(bounds[1].form, Form::Apply(Functor::Builtin(Builtin::Count(_)), _)));
-        if self.is_query || !aggregate.body.iter().any(generates) {
+        let generates =
+            |it: &check::Literal| matches!(it, check::Literal::Range(_, bounds) if counts_members(&bounds[1]));
+        let is_probe = aggregate.purpose == Purpose::Faults
+            && !aggregate.body.iter().any(|it| matches!(it, check::Literal::Present(_)));
+        if self.is_query || !is_probe && !aggregate.body.iter().any(generates) {
             return None;
         }
         let parts = variables::parts_of(body, &Vec::from_iter(aggregate.group.iter().copied()), self.types.len());
@@ -51,5 +55,13 @@ impl Lowering<'_> {
         let variable = known.unwrap_or_else(|| self.add_variable(Type::Symbol));
         let value = std::mem::replace(expression, Expression::Variable(variable));
         parsed.extend(known.is_none().then_some((variable, value)));
+    }
+}
+
+fn counts_members(bound: &check::Expression) -> bool {
+    match &bound.form {
+        Form::Apply(Functor::IfZero, arguments) => counts_members(&arguments[1]),
+        Form::Apply(Functor::Builtin(it) | Functor::Total(Partial::Builtin(it)), _) => matches!(it, Builtin::Count(_)),
+        _ => false,
     }
 }

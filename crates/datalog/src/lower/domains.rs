@@ -107,29 +107,51 @@ impl Lowering<'_> {
         self.enter(clause);
         let mut recurses = false;
         clause.visit_reads(&mut |atom, _| recurses |= self.strata.together(self.head, atom.relation));
-        let mut body = if recurses { self.loosened(&clause.body) } else { self.body(&clause.body, &[])? };
-        let terms = vec![self.atom(&clause.head, &mut body).terms.swap_remove(domain.of.1)];
-        let head = Atom { relation: domain.relation, terms };
-        let body = self.approximate(body, &Vec::from_iter(head.variables()), domain.needed_by)?;
-        self.emit(head, body)?;
-        if self.rules.last().is_some_and(|rule| self.stops(rule)) { Ok(()) } else { Err(unbounded(domain.needed_by)) }
-    }
-
-    fn loosened(&mut self, literals: &[check::Literal]) -> Vec<Literal> {
-        let mut body = self.without_aggregates(literals);
-        for literal in literals {
-            if let check::Literal::Aggregate(aggregate) = literal
-                && aggregate.summary.selects()
-            {
-                body.extend(self.loosened(&aggregate.body));
-                let witnesses = aggregate.witnesses.iter().map(|&(own, outer)| (outer, Expression::Variable(own)));
-                let values = witnesses.chain([(aggregate.result, expression(&aggregate.target))]);
-                body.extend(
-                    values.map(|(outer, value)| Literal::Test(Test::Equal, Expression::Variable(outer), value)),
-                );
+        let bodies = if recurses { self.loosened(&clause.body)? } else { vec![self.body(&clause.body, &[])?] };
+        for mut body in bodies {
+            let terms = vec![self.atom(&clause.head, &mut body).terms.swap_remove(domain.of.1)];
+            let head = Atom { relation: domain.relation, terms };
+            let body = self.approximate(body, &Vec::from_iter(head.variables()), domain.needed_by)?;
+            self.emit(head, body)?;
+            if !self.rules.last().is_some_and(|rule| self.stops(rule)) {
+                return Err(unbounded(domain.needed_by));
             }
         }
-        body
+        Ok(())
+    }
+
+    /// Bodies of which one holds wherever these literals do. There are several if an aggregate holds without a value too.
+    fn loosened(&mut self, literals: &[check::Literal]) -> Result<Vec<Vec<Literal>>, Problem> {
+        let define = |variable, value| Literal::Test(Test::Equal, Expression::Variable(variable), value);
+        let number = |number| Expression::Constant(Constant::Number(number));
+        let mut bodies = vec![self.without_aggregates(literals)];
+        for literal in literals {
+            let check::Literal::Aggregate(aggregate) = literal else { continue };
+            let mut ways = Vec::new();
+            if aggregate.summary.selects() {
+                let witnesses =
+                    aggregate.witnesses.iter().map(|&(own, outer)| define(outer, Expression::Variable(own)));
+                let mut values =
+                    Vec::from_iter(witnesses.chain([define(aggregate.result, expression(&aggregate.target))]));
+                values.extend(aggregate.fault().map(|fault| define(fault, number(0))));
+                ways.extend(self.loosened(&aggregate.body)?.into_iter().map(|body| [body, values.clone()].concat()));
+                let default = Expression::Constant(Constant::default_of(aggregate.kind));
+                let lacking = |fault| vec![define(fault, number(aggregate.lack())), define(aggregate.result, default)];
+                ways.extend(aggregate.fault().map(lacking));
+            } else if aggregate.purpose == check::Purpose::Faults {
+                // It only matters whether such a count is 0.
+                ways.extend([0, 1].map(|count| vec![define(aggregate.result, number(count))]));
+            } else {
+                continue;
+            }
+            if bodies.len() * ways.len() > self.limits.alternatives {
+                return Err(unbounded(aggregate.span));
+            }
+            let size = |bodies: &[Vec<Literal>]| bodies.iter().flatten().map(Literal::size).sum::<usize>();
+            self.budget.spend(0, (size(&bodies) * ways.len() + size(&ways) * bodies.len()) / 8, self.span)?;
+            bodies = bodies.iter().flat_map(|body| ways.iter().map(move |way| [&body[..], way].concat())).collect();
+        }
+        Ok(bodies)
     }
 
     /// Whether a domain's rule plainly adds few values: it reads no domain, or copies a value, or counts towards a limit.

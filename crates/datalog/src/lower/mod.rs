@@ -6,6 +6,8 @@
 
 mod aggregates;
 mod assembly;
+mod cases;
+pub(crate) mod caught;
 mod demand;
 mod documents;
 mod domains;
@@ -41,9 +43,10 @@ use crate::{
 };
 
 pub(crate) fn lower(program: Program, role: Role<'_>, files: &[File]) -> Result<Plan, Report> {
-    let (mut budget, mut avoided, mut first_refusal) = (Budget::new(role.limits()), BTreeSet::new(), None);
+    let limits = &if program.changed_in_13 { role.limits().with_faults() } else { *role.limits() };
+    let (mut budget, mut avoided, mut first_refusal) = (Budget::new(limits), BTreeSet::new(), None);
     loop {
-        let Refusal { report, retry } = match attempt(&program, role, files, budget, &avoided) {
+        let Refusal { report, retry } = match attempt(&program, (role, limits), files, budget, &avoided) {
             Ok(plan) => return Ok(plan),
             Err(refusal) => *refusal,
         };
@@ -63,7 +66,7 @@ struct Refusal {
 
 fn attempt(
     program: &Program,
-    role: Role<'_>,
+    (role, limits): (Role<'_>, &Limits),
     files: &[File],
     budget: Budget,
     avoided: &BTreeSet<RecursiveColumn>,
@@ -74,7 +77,7 @@ fn attempt(
         is_query: role.is_query(),
         limits: role.limits(),
         budget,
-        most_rules: role.limits().rules,
+        most_rules: limits.rules,
         strata,
         origins,
         declared: relations.len(),
@@ -95,7 +98,7 @@ fn attempt(
         lowered.push(first..lowering.rules.len());
         if let Err(problem) = outcome {
             report.add(problem);
-            if lowering.budget.is_spent() || lowering.rules.len() >= lowering.limits.rules {
+            if lowering.budget.is_spent() || lowering.rules.len() >= limits.rules {
                 return Err(Box::new(Refusal { report, retry: None }));
             }
         }
@@ -115,7 +118,8 @@ fn attempt(
     if report.is_empty() {
         let plan = assembly::assemble(lowering.relations, lowering.rules, errors, subsumptions, role);
         let plan = crate::parameters::detach(plan, relations);
-        Ok(Plan { negates_range: program.negates_range, counts_range: program.counts_range, ..plan })
+        let &Program { negates_range, counts_range, changed_in_13, .. } = program;
+        Ok(Plan { negates_range, counts_range, changed_in_13, ..plan })
     } else {
         Err(Box::new(Refusal { report, retry: suspect.map(|column| (column, lowering.budget)) }))
     }

@@ -3,7 +3,9 @@
 //! The rank in `score(x, s), count : { score(_, t), t > s } < 10` pairs every row with every row. But the rule can hold only where `s` is
 //! among the eleven best. That test is added, and so comes into the count's `demand`. It follows from the other literals, and changes no answer.
 
-use cutwater_plan::{Aggregate, Atom, Constant, Expression, Extreme, Fold, Functor, Literal, Term, Test, Variable};
+use cutwater_plan::{
+    Aggregate, Atom, Constant, Expression, Extreme, Fold, Functor, Literal, Term, Test, Variable, Yields,
+};
 use cutwater_rows::Type;
 
 use super::Lowering;
@@ -64,7 +66,7 @@ impl Lowering<'_> {
             )
         };
         body.push(at_least_as_good(end(mine), other));
-        let aggregate = Literal::Aggregate(Aggregate { result: last, fold, atom: group });
+        let aggregate = Literal::Aggregate(Aggregate { result: last, fold, yields: Yields::Value, atom: group });
         Some(vec![aggregate, at_least_as_good(Expression::Variable(mine), last), at_least_as_good(end(last), mine)])
     }
 }

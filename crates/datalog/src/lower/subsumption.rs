@@ -59,7 +59,8 @@ pub(super) fn separate_candidates(relations: &mut Vec<Relation>, rules: &mut Vec
         group.terms[column] = Term::Any;
         redirect(&mut group);
         let fold = if best == Extreme::Least { Fold::Min(column) } else { Fold::Max(column) };
-        let aggregate = Aggregate { result: Variable(column), fold, atom: group.clone() };
+        let aggregate =
+            Aggregate { result: Variable(column), fold, yields: cutwater_plan::Yields::Value, atom: group.clone() };
         rules.push(simplify::finish(head, vec![Literal::Present(group), Literal::Aggregate(aggregate)], &types));
     }
 }

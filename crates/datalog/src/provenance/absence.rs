@@ -17,7 +17,7 @@ use super::{
     step::{Premise, Prover},
 };
 use crate::{
-    check::{Aggregate, Atom, Clause, Expression, Literal},
+    check::{Aggregate, Atom, Clause, Expression, Literal, Purpose},
     problem::Span,
     reference::constant,
 };
@@ -244,7 +244,10 @@ impl<'a> Prover<'a> {
 
         let mut free = Instance::new(&[], given.clone());
         aggregate.results().for_each(|result| free.bindings[result.0] = None);
-        let actual = ties().next().and_then(|(outcome, tie)| extend(free, (&**outcome, tie)));
+        let actual = ties()
+            .next()
+            .filter(|(outcome, _)| !outcome.is_lacking && aggregate.purpose != Purpose::Faults)
+            .and_then(|(outcome, tie)| extend(free, (&**outcome, tie)));
         if let Some(actual) = actual.filter(|_| !selects || has_way) {
             let kind = if selects && extended.is_empty() { Premise::Outranked } else { Premise::Aggregate };
             self.note(walk, |it| Ok(Some(kind(it.sum_up(aggregate, &actual.bindings)?))))?;
@@ -327,7 +330,7 @@ impl<'a> Prover<'a> {
             Test::Contains => "contains",
             Test::NotContains => "!contains",
             Test::Matches => "match",
-            Test::NotMatches => "!match",
+            Test::NotMatches | Test::BadPattern => "!match",
             Test::CidrContains => "cidr_contains",
             Test::NotCidrContains => "!cidr_contains",
             Test::StartsWith => "starts_with",

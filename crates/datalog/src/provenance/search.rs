@@ -9,7 +9,7 @@ use cutwater_plan::{
     Functor, RelationId, Test, Variable,
     value::{Patterns, Steps},
 };
-use cutwater_rows::{Row, Value};
+use cutwater_rows::{Row, Type, Value};
 
 use super::{
     allowance::{Allowance, Charge, OverLimit},
@@ -95,7 +95,9 @@ impl<'a> Instance<'a> {
     /// Gives an aggregate's results the values of one of its ties. Returns false if they have others.
     pub fn take_tie(&mut self, aggregate: &Aggregate, outcome: &Outcome<'a>, tie: &[Datum<'a>]) -> bool {
         let mut witnesses = aggregate.witnesses.iter().zip(tie);
+        let lack = Datum::Borrowed(Value::Number(if outcome.is_lacking { aggregate.lack() } else { 0 }));
         self.bind(aggregate.result, outcome.result.clone())
+            && aggregate.fault().is_none_or(|fault| self.bind(fault, lack))
             && witnesses.all(|(&(_, outer), datum)| self.bind(outer, datum.clone()))
     }
 
@@ -127,6 +129,8 @@ pub(super) struct Recursion {
 /// An aggregate's result for one group.
 pub(super) struct Outcome<'a> {
     pub result: Datum<'a>,
+    /// Whether that is arbitrary, as the aggregate is caught and has no value.
+    pub is_lacking: bool,
     /// The values of its witnesses, for each tie. Without witnesses there is one, which is empty.
     pub witnesses: Vec<(Vec<Datum<'a>>, Option<Charge>)>,
 }
@@ -279,7 +283,7 @@ impl<'a> Search<'a> {
     fn holds(&mut self, test: Test, a: Value<'_>, b: Value<'_>) -> Result<bool, OverLimit> {
         let compiled = self.patterns.compiled();
         let states = match (test, a) {
-            (Test::Matches | Test::NotMatches, Value::Symbol(pattern)) => self.patterns.states(pattern),
+            (_, Value::Symbol(pattern)) if test.has_pattern() => self.patterns.states(pattern),
             _ => 1,
         };
         let compiling = PATTERN_WORK * (self.patterns.compiled() - compiled);
@@ -389,13 +393,17 @@ impl<'a> Search<'a> {
             }
             GO_ON
         })?;
-        let outcome = match aggregate.summary.selects() {
-            true => best.map(|result| Outcome { result, witnesses: ties.into_values().collect() }),
-            false => (i64::try_from(sum).ok()).map(|sum| Outcome {
-                result: Datum::Borrowed(Value::Number(sum)),
-                witnesses: vec![(Vec::new(), None)],
-            }),
+        let untied = |result, is_lacking| Outcome {
+            result: Datum::Borrowed(result),
+            is_lacking,
+            witnesses: vec![(Vec::new(), None)],
         };
+        let outcome = match aggregate.summary.selects() {
+            true => best.map(|result| Outcome { result, is_lacking: false, witnesses: ties.into_values().collect() }),
+            false => i64::try_from(sum).ok().map(|sum| untied(Value::Number(sum), false)),
+        };
+        let default = if aggregate.kind == Type::Symbol { Value::Symbol(b"") } else { Value::Number(0) };
+        let outcome = outcome.or_else(|| aggregate.fault().map(|_| untied(default, true)));
         self.allowance.spend(2 * MEMO_WORK)?;
         Ok(self.outcomes.entry(key).or_insert((outcome.map(Rc::new), charge)).0.clone())
     }

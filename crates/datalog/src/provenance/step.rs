@@ -219,6 +219,7 @@ impl<'a> Prover<'a> {
     /// The premises of a body that holds with these bindings.
     fn premises(&mut self, body: &'a [Literal], bindings: &Bindings<'a>) -> Result<Vec<Premise<'a>>, OverLimit> {
         let mut premises = Vec::new();
+        let is_zero = |fault: Variable| bindings[fault.0].as_ref().is_some_and(|it| it.value() == Value::Number(0));
         for literal in body {
             premises.push(match literal {
                 Literal::Present(atom) => {
@@ -226,6 +227,14 @@ impl<'a> Prover<'a> {
                     (atom.span, Premise::Present(relation, row.into_iter().flatten().collect()))
                 }
                 Literal::Absent(atom) => (atom.span, Premise::Absent(self.pattern(atom, bindings)?)),
+                Literal::Aggregate(aggregate) if !aggregate.is_premise(is_zero) => {
+                    // It is not shown, but a further way could still take the row away.
+                    if let Some(choices) = self.thoroughness.filter(|_| aggregate.fault().is_some()) {
+                        let further = self.further_ways(aggregate, bindings, choices)?;
+                        premises.extend(further.into_iter().map(|premise| (aggregate.span, premise)));
+                    }
+                    continue;
+                }
                 Literal::Aggregate(aggregate) => {
                     let mut aggregation = self.sum_up(aggregate, bindings)?;
                     if let Some(choices) = self.thoroughness {

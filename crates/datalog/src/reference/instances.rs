@@ -51,6 +51,9 @@ impl Reference {
                     (atom.span, GroundLiteral::Present(self.name(atom), row(atom).into_iter().flatten().collect()))
                 }
                 Literal::Absent(atom) => (atom.span, GroundLiteral::Absent(self.name(atom), row(atom))),
+                Literal::Aggregate(it) if !it.is_premise(|fault| bindings[fault.0] == Some(Constant::Number(0))) => {
+                    continue;
+                }
                 Literal::Aggregate(aggregate) => {
                     let result = bindings[aggregate.result.0].clone().expect("a solution binds every result");
                     let counts = |way: &&Bindings| {

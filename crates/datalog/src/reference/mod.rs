@@ -209,6 +209,11 @@ impl World {
             Summary::Min => targets.min().cloned(),
             Summary::Max => targets.max().cloned(),
         };
+        if let Some(fault) = aggregate.fault() {
+            let lack = Constant::Number(if result.is_some() { 0 } else { aggregate.lack() });
+            let result = result.unwrap_or(Constant::default_of(aggregate.kind));
+            return Vec::from_iter(attempt.clone().bind(aggregate.result, result).and_then(|it| it.bind(fault, lack)));
+        }
         let Some(attempt) = result.clone().and_then(|it| attempt.clone().bind(aggregate.result, it)) else {
             return Vec::new();
         };

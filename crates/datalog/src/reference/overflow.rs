@@ -4,7 +4,7 @@ use cutwater_plan::{Test, Variable, value::Fault};
 use cutwater_rows::Type;
 
 use super::{Attempt, Bindings, World, is_known, is_ready, value, value_or_fault};
-use crate::check::{Expression, Literal, computations::with_computations, dependents};
+use crate::check::{Expression, Literal, Purpose, computations::with_computations, dependents};
 
 /// A body with its computations, and what is computed where it holds: a head's arguments, or an aggregate's target.
 struct Scope<'c> {
@@ -63,6 +63,9 @@ impl World {
         let Literal::Aggregate(aggregate) = literal else {
             return literal.computation().is_some_and(|it| overflows(it, bindings));
         };
+        if aggregate.purpose != Purpose::Plain {
+            return false;
+        }
         let ways = self.ways(aggregate, bindings);
         let targets = Vec::from_iter(ways.iter().filter_map(|way| value(&aggregate.target, way)));
         !aggregate.summary.selects() && super::sum(&targets).is_none()

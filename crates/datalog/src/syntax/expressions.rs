@@ -272,6 +272,7 @@ fn callee(Name { text, span }: Name<'_>) -> Parsed<Callee> {
         "json_text" => builtin(Builtin::JsonText),
         "json_number" => builtin(Builtin::JsonNumber),
         "json_value" => builtin(Builtin::JsonValue),
+        "json_pointer" => builtin(Builtin::JsonPointer),
         "to_time" => builtin(Builtin::ToTime),
         "from_time" => builtin(Builtin::FromTime),
         "to_decimal" => builtin(Builtin::ToDecimal),

@@ -178,6 +178,18 @@ pub(crate) enum Form<'t> {
     Aggregate(Box<Aggregate<'t>>),
 }
 
+impl Form<'_> {
+    /// Whether it may have several values.
+    pub fn generates(&self) -> bool {
+        matches!(self, Form::Range(_) | Form::Generate(..))
+    }
+
+    /// Whether it is a `min` or a `max` over a body.
+    pub fn selects(&self) -> bool {
+        matches!(self, Form::Aggregate(aggregate) if aggregate.summary.selects())
+    }
+}
+
 /// `summary target : { body }`. The target of a `count` is 1.
 #[derive(Debug)]
 pub(crate) struct Aggregate<'t> {

@@ -16,7 +16,10 @@ use cutwater_store::{
     },
 };
 
-use crate::eval::heaps::{Heaps, Root};
+use crate::eval::{
+    code::Register,
+    heaps::{Heaps, Root},
+};
 
 /// The payload of a group: two optional values, of three words each, and a sum or a heap's root, of four.
 pub(crate) const PAYLOAD_WORDS: u32 = 10;
@@ -33,6 +36,13 @@ pub enum Reading {
     Total,
     /// Only a sum that does not fit has a value, which is 0.
     Overflow,
+    /// Any group without a value has 0, or the symbol in this register.
+    OrDefault(Option<Register>),
+    /// A group has 1 if it has no value, or else 0.
+    Lack {
+        /// Whether an empty group has one.
+        is_total: bool,
+    },
 }
 
 impl Reading {
@@ -45,14 +55,24 @@ impl Reading {
     }
 }
 
-/// The value of a group, as a number or a symbol's word, at the time [`OLD`] or [`NEW`].
+/// The value of a group, as a number or a symbol's word, at the time [`OLD`] or [`NEW`]. `default` is that of the reading, or else 0.
 #[inline]
-pub(crate) fn value(groups: &Table, group: Option<RowId>, time: u32, reading: Reading) -> Option<i64> {
+pub(crate) fn value(groups: &Table, group: Option<RowId>, time: u32, reading: Reading, default: i64) -> Option<i64> {
     let Some(id) = group.filter(|&id| groups.flags(id) & time != 0) else {
-        return (reading == Reading::Total).then_some(0);
+        return match reading {
+            Reading::Extreme | Reading::Overflow => None,
+            Reading::Total | Reading::OrDefault(_) => Some(default),
+            Reading::Lack { is_total } => Some((!is_total).into()),
+        };
     };
     let payload = &groups.payload(id)[if time == OLD && groups.is_touched(id) { OLD_VALUE } else { NEW_VALUE }..];
-    ((payload[2] != 0) != (reading == Reading::Overflow)).then(|| join_words(payload))
+    let value = (payload[2] != 0).then(|| join_words(payload));
+    match reading {
+        Reading::Extreme | Reading::Total => value,
+        Reading::Overflow => value.is_none().then_some(0),
+        Reading::OrDefault(_) => value.or(Some(default)),
+        Reading::Lack { .. } => Some(value.is_none().into()),
+    }
 }
 
 /// The fold whose table this one reads.

@@ -184,7 +184,7 @@ impl Op {
 
     /// Whether it may make a symbol or compile a pattern.
     pub fn changes_context(&self) -> bool {
-        self.makes_symbol() || matches!(self, Op::Test { test: Test::Matches | Test::NotMatches, .. })
+        self.makes_symbol() || matches!(self, Op::Test { test, .. } if test.has_pattern())
     }
 
     /// Whether it may make a symbol.

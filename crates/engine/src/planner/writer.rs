@@ -103,12 +103,23 @@ impl<'l, 'a, 'i> JoinWriter<'l, 'a, 'i> {
             Literal::Aggregate(aggregate) => {
                 let result = self.temporary();
                 self.bind(aggregate.result, result);
-                Seed::Fold { reading: Reading::of(aggregate.fold), result }
+                Seed::Fold { reading: self.reading(aggregate), result }
             }
             Literal::Absent(_) => Seed::Absent,
             _ => Seed::Present,
         };
         Trigger { source, recursive, seed, pattern, ops: Span::default() }
+    }
+
+    fn reading(&mut self, aggregate: &plan::Aggregate) -> Reading {
+        let plain = Reading::of(aggregate.fold);
+        match aggregate.yields {
+            plan::Yields::Value => plain,
+            plan::Yields::ValueOrDefault(kind) => {
+                Reading::OrDefault((kind == Type::Symbol).then(|| self.constant(&Constant::default_of(kind)).register))
+            }
+            plan::Yields::Lack => Reading::Lack { is_total: plain == Reading::Total },
+        }
     }
 
     fn search(&mut self, at: usize) -> Metered {
@@ -164,7 +175,8 @@ impl<'l, 'a, 'i> JoinWriter<'l, 'a, 'i> {
         match &self.body.info.rule.body[at] {
             Literal::Aggregate(aggregate) => {
                 let result = self.temporary();
-                self.push(Op::Fold { search, reading: Reading::of(aggregate.fold), result });
+                let reading = self.reading(aggregate);
+                self.push(Op::Fold { search, reading, result });
                 self.bind(aggregate.result, result);
             }
             Literal::Absent(_) => self.push(Op::Absent(search)),

@@ -27,6 +27,7 @@ mod restoring;
 mod shapes;
 mod sharing;
 mod subsumption;
+mod syntax;
 mod threads;
 mod thresholds;
 mod values;

@@ -86,7 +86,11 @@ impl<'a> Naive<'a> {
                     value(a, &binding).zip(value(b, &binding)).filter(holds).map(|(a, _)| a)
                 }
                 Literal::Let(_, expression) => value(expression, &binding),
-                Literal::Aggregate(aggregate) => fold(aggregate.fold, rows),
+                Literal::Aggregate(aggregate) => match (aggregate.yields, fold(aggregate.fold, rows)) {
+                    (cutwater_plan::Yields::Lack, value) => Some(Constant::Number(value.is_none().into())),
+                    (cutwater_plan::Yields::ValueOrDefault(kind), None) => Some(Constant::default_of(kind)),
+                    (_, value) => value,
+                },
                 Literal::Range(_) => unimplemented!("no test needs it"),
             };
             let term = literal.result().map_or(Term::Any, Term::Variable);

@@ -18,7 +18,7 @@ const AMPLE: ReadLimits = ReadLimits { work: 1 << 26, bytes: 1 << 30, notes_keys
 const CASES: u64 = 1500;
 
 /// The rows of query 0, and the work that they took.
-fn read(tenant: &Tenant, arguments: &[Value], version: u64) -> Result<(Changes, i64), ReadError> {
+pub fn read(tenant: &Tenant, arguments: &[Value], version: u64) -> Result<(Changes, i64), ReadError> {
     let (mut rows, mut left) = (ChangesBuilder::default(), AMPLE);
     let visit = &mut |row: &[Value]| rows.push_values(Sign::Insert, row.iter().copied());
     tenant.read(QueryId(0), (arguments, version), &mut left, visit)?;

@@ -95,6 +95,79 @@ fn a_generator_is_negated_and_counted_as_a_range_is() {
 }
 
 #[test]
+fn a_negated_generator_derives_nothing_where_it_meets_a_malformed_value() {
+    let lacks = |generator: &str| format!(r#"x = "z", x != {generator}"#);
+    check(
+        GROUP,
+        &[
+            (&lacks(r#"json_keys(d, "/a~1b")"#), "z", 0),
+            (&lacks(r#"json_keys(d, "/none")"#), "z", 0),
+            (&lacks(r#"json_text(json_each(d, "/rules"), "/none")"#), "z", 0),
+            (&lacks(r#"json_keys(d, "/rules")"#), "", 1),
+            (&lacks(r#"json_text(json_each(d, "/rules"), "/port")"#), "", 1),
+            (&lacks(r#"split(d, "")"#), "", 1),
+            (&lacks("to_string(6 / range(0, 3))"), "", 1),
+            (r#"x = "z", !match(split("a,(", ","), x)"#, "", 1),
+        ],
+    );
+}
+
+#[test]
+fn a_generator_within_coalesce_is_passed_over_unless_it_is_empty() {
+    let first = |pointer: &str| format!(r#"x = coalesce(trim(json_each(d, "{pointer}")), "z")"#);
+    check(
+        GROUP,
+        &[
+            (&first("/on"), "z", 1),
+            (&first("/none"), "z", 0),
+            (&first("/rules/2/to"), "", 0),
+            (r#"x = coalesce(json_text(d, "/on"), json_each(d, "/on"))"#, "true", 0),
+            (r#"x = coalesce(json_text(d, "/none"), json_keys(d, ""))"#, "a/b|on|rules", 0),
+        ],
+    );
+}
+
+#[test]
+fn any_key_leads_to_its_value_and_one_that_lacks_its_escapes_is_counted() {
+    check(
+        r#"{"a/b": "1", "~": "2", "": "3", "c/d/e": {"f": "4"}}"#,
+        &[
+            (r#"k = json_keys(d, ""), k < "c", x = json_text(d, json_pointer(k))"#, "1|3", 0),
+            (r#"x = json_text(d, json_pointer("~"))"#, "2", 0),
+            (r#"x = json_text(d, cat(json_pointer("c/d/e"), "/f"))"#, "4", 0),
+            (r#"x = json_text(d, "/a/b")"#, "", 1),
+            (r#"x = json_text(d, "/c/d/e/f")"#, "", 1),
+            (r#"x = json_text(d, "/a/c")"#, "", 0),
+        ],
+    );
+}
+
+#[test]
+fn only_a_rule_whose_answer_may_differ_from_that_of_format_12_says_so() {
+    let has_changed = |body: &&str| {
+        let rules = format!(".decl r(x: number, d: symbol) .input r .decl o() .output o o() :- r(x, d), {body}.");
+        compile(&[File::new("rules.dl", rules)]).unwrap().changed_in_13
+    };
+    let changed = [
+        r#""a" != json_keys(d, "")"#,
+        "!r(range(0, 3) / x, _)",
+        "1 = coalesce(x, range(0, 3))",
+        "1 = coalesce(sum y : r(y, _), 0)",
+        "1 = coalesce(x, min y : r(y, _))",
+        r#"1 = sum strlen(json_each(d, "")) : r(_, d)"#,
+    ];
+    let same = [
+        r#""a" = json_keys(d, "")"#,
+        "x != range(0, 3), !r(range(0, x) / 2 + 1, _)",
+        r#"e = json_each(d, ""), 1 = coalesce(json_number(e, ""), 1 / x, 0)"#,
+        "1 = coalesce(1 / x, count : r(x, _))",
+        "1 = coalesce(x / range(0, 3), 0)",
+        r#"1 = sum range(0, 3) : { r(_, d), _e = json_each(d, "") }"#,
+    ];
+    assert_eq!(Vec::from_iter(changed.into_iter().chain(same).filter(has_changed)), changed);
+}
+
+#[test]
 fn a_relation_keeps_the_name_of_a_new_test_or_functor() {
     let own = r#"x = "a", starts_with(x, d), lower(d) . .decl starts_with(a: symbol, b: symbol) .decl lower(a: symbol)
         starts_with("a", "B"). lower("B")"#;
@@ -117,9 +190,15 @@ fn the_work_of_reading_every_member_is_in_proportion_to_the_document() {
 #[test]
 fn a_rule_that_negates_or_counts_a_generator_keeps_tenants_apart() {
     use cutwater_plan::{preserved::Prefilters, tenancy};
-    for condition in
-        [r#""Name" != json_text(json_each(e, "/Tags"), "/Key")"#, r#"count : { _k = json_keys(e, "") } > 2"#]
-    {
+    for condition in [
+        r#""Name" != json_text(json_each(e, "/Tags"), "/Key")"#,
+        r#"count : { _k = json_keys(e, "") } > 2"#,
+        r#"!match(d, split(e, ","))"#,
+        r#"!doc(t, to_string(strlen(e) / range(0, 3)))"#,
+        r#"sum coalesce(strlen(json_each(e, "")), 0) : { doc(t, _) } > 2"#,
+        r#"coalesce(sum strlen(f) * strlen(e) : { doc(t, f) }, 0) > 2"#,
+        r#"coalesce(json_text(e, ""), min f : { doc(t, f) }) > "a""#,
+    ] {
         let rules = format!(
             r#".decl doc, answer(t: symbol, d: symbol) .input doc .output answer
             answer(t, e) :- doc(t, d), e = json_each(d, ""), {condition}."#
@@ -128,5 +207,20 @@ fn a_rule_that_negates_or_counts_a_generator_keeps_tenants_apart() {
         let known = plan.outputs().map(|(output, _)| (output, 0));
         let columns = tenancy::tenant_columns(&plan, known, Prefilters::Preserve).unwrap();
         assert!(tenancy::first_without_tenant(&plan, &columns, |_| true).is_none(), "{condition}");
+    }
+}
+
+#[test]
+fn a_query_may_have_as_many_generators_and_aggregates_as_its_literals_allow() {
+    let columns = [cutwater_plan::Column { name: "d".into(), kind: cutwater_rows::Type::Symbol }];
+    for (form, most) in [
+        (r#""k@" != json_keys(d, "/Tags")"#, 31),
+        (r#""k@" != json_text(json_each(d, "/Tags"), "/Key")"#, 31),
+        ("@ < coalesce(sum strlen(e) * 2 : { r(e), e > d }, 0)", 31),
+        (r#""k@" = coalesce(json_text(json_each(d, "/Tags"), "/Key"), "")"#, 63),
+    ] {
+        let conditions = Vec::from_iter((0..most).map(|at| form.replace('@', &at.to_string())));
+        let text = format!(".decl a(d: symbol) .output a a(d) :- r(d), {}.", conditions.join(", "));
+        assert_eq!(cutwater_datalog::compile_query(&text, &|_| Some(&columns[..])).err(), None);
     }
 }

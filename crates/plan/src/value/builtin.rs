@@ -40,6 +40,7 @@ pub enum Builtin {
     JsonText,
     JsonNumber,
     JsonValue,
+    JsonPointer,
     ToTime,
     FromTime,
     ToDecimal,
@@ -122,6 +123,10 @@ impl Builtin {
                     json::parse_strings(text.split(separator), scratch);
                 }
                 Some(Symbol(scratch))
+            }
+            (Builtin::JsonPointer, &[Symbol(key)]) => {
+                json::put_step(key, scratch);
+                (scratch.len() <= MAX_CAT_BYTES).then_some(Symbol(scratch))
             }
             (Builtin::ToTime, &[Symbol(text)]) => to_time(text).map(Number),
             (Builtin::FromTime, &[Number(seconds)]) => from_time(seconds, scratch).map(|()| Symbol(scratch)),

@@ -29,6 +29,7 @@ impl Functor {
             Functor::Cat => Partial::Cat,
             Functor::Substr => Partial::Substr,
             Functor::ToNumber => Partial::ToNumber,
+            Functor::Raise { .. } => Partial::Raise,
             Functor::Saturating(operation, end) => Partial::Saturating(operation, end),
             Functor::Builtin(builtin) if !builtin.parses() => Partial::Builtin(builtin),
             _ => return None,
@@ -40,6 +41,10 @@ impl Functor {
         let overflows = match (self, arguments) {
             (Functor::Builtin(builtin), _) => {
                 return builtin.apply(arguments, &mut Vec::new()).err().unwrap_or(Fault::Undefined);
+            }
+            (Functor::Raise { .. }, &[_, Value::Number(fault)]) => {
+                let is_raised = |it: &Fault| *it as i64 == fault;
+                return [Fault::Overflow, Fault::Undefined].into_iter().find(is_raised).unwrap_or(Fault::Missing);
             }
             (Functor::Cat | Functor::Substr, _) => false,
             (Functor::Divide | Functor::Remainder, [_, Value::Number(0)]) | (Functor::Power, [Value::Number(0), _]) => {
@@ -67,6 +72,7 @@ impl Partial {
             Partial::Substr => Functor::Substr,
             Partial::ToNumber => Functor::ToNumber,
             Partial::Builtin(builtin) => Functor::Builtin(builtin),
+            Partial::Raise => Functor::Raise { overflows: true },
             Partial::Saturating(operation, end) => Functor::Saturating(operation, end),
         }
     }

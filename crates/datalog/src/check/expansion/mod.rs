@@ -1,19 +1,22 @@
 //! Expands a rule to disjunctive normal form, a draft clause for each alternative, and resolves its names.
 
+mod coalesce;
 mod generators;
 mod negated_range;
 mod time;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_plan::{Constant, RelationId, Test, Variable};
+use cutwater_plan::{Constant, Functor, RelationId, Test, Variable, goals::ARGUMENTS};
+use cutwater_rows::Type;
 
-use super::{Aggregate, Atom, Expression, Form, Literal, declarations::Declarations};
+use self::negated_range::Negation;
+use super::{Aggregate, Atom, Expression, Form, Literal, Purpose, Ranges, declarations::Declarations};
 use crate::{
     ambiguity,
     limits::{Budget, Limits},
     problem::{Problem, Report, Span, counted},
-    syntax::{self, Condition, Formula, Name},
+    syntax::{self, Condition, Formula, Name, Summary},
 };
 
 /// Settling an aggregate's scope takes about as long as checking this many terms.
@@ -75,6 +78,8 @@ pub(super) struct Draft<'t> {
     pub body: Vec<Literal>,
     /// Each variable where it is first written. The result of a range or an aggregate has the empty name.
     pub names: Vec<Name<'t>>,
+    /// The variables that are a query's parameters.
+    pub parameters: BTreeSet<Variable>,
 }
 
 /// If it gives no draft, an error has been reported.
@@ -93,20 +98,23 @@ pub(super) fn draft<'t>(
         variables: BTreeMap::new(),
         names: Vec::new(),
         body: Vec::with_capacity(conditions.len()),
-        outside_negation: None,
+        negation: None,
+        context: Context::default(),
         named_arguments: BTreeSet::new(),
+        summed_places: BTreeSet::new(),
+        parameters: BTreeSet::new(),
         literals: 0,
         terms: 0,
         failed: false,
     };
     let head = expander.atom(head, relation, false)?;
     expander.conjunction(conditions)?;
-    let Expander { names, body, literals, terms, failed, .. } = expander;
+    let Expander { names, parameters, body, literals, terms, failed, .. } = expander;
     if literals > declarations.role.limits().literals {
         return Err(too_long(declarations.role.limits(), head.span));
     }
     budget.spend(literals, terms + literals, head.span)?;
-    Ok((!failed).then_some(Draft { head, body, names }))
+    Ok((!failed).then_some(Draft { head, body, names, parameters }))
 }
 
 struct Expander<'a, 't, 'v> {
@@ -117,16 +125,38 @@ struct Expander<'a, 't, 'v> {
     names: Vec<Name<'t>>,
     /// Of the innermost aggregate, or else of the clause.
     body: Vec<Literal>,
-    /// While `body` is that of a negated range, the one around it.
-    outside_negation: Option<Vec<Literal>>,
-    /// The variables that stand for arguments of generators.
+    /// While `body` is that of a negated range.
+    negation: Option<Negation>,
+    context: Context,
+    /// The variables that stand for arguments of generators, and for faults.
     named_arguments: BTreeSet<Variable>,
+    /// The places of the members that the target of a `sum` generates.
+    summed_places: BTreeSet<Variable>,
+    parameters: BTreeSet<Variable>,
     literals: usize,
     terms: usize,
     failed: bool,
 }
 
+/// Where the expression at hand stands, within its literal or target.
+#[derive(Clone, Copy, Default)]
+struct Context {
+    is_in_coalesce: bool,
+    /// Whether only its faults are wanted.
+    is_probed: bool,
+    is_summed: bool,
+    /// Within a fallback: a number that is 0 if that is needed, and otherwise a fault that is not counted.
+    unneeded: Option<Variable>,
+}
+
 impl<'t> Expander<'_, 't, '_> {
+    fn within<T>(&mut self, context: Context, expand: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = std::mem::replace(&mut self.context, context);
+        let expanded = expand(self);
+        self.context = outer;
+        expanded
+    }
+
     fn push(&mut self, literal: Literal) {
         self.literals += 1;
         self.body.push(literal);
@@ -178,7 +208,9 @@ impl<'t> Expander<'_, 't, '_> {
             }
             Condition::Atom(atom) => {
                 let relation = self.declarations.relation(atom.relation, self.report);
+                let are_parameters = atom.relation.text == ARGUMENTS;
                 let atom = self.atom(atom, relation, negated)?;
+                atom.visit_variables(&mut |variable| self.parameters.extend(are_parameters.then_some(variable)));
                 if negated { Literal::Absent(atom) } else { Literal::Present(atom) }
             }
             Condition::Test(test, sides) => self.test(*test, sides, negated)?,
@@ -242,16 +274,18 @@ impl<'t> Expander<'_, 't, '_> {
             syntax::Form::Wildcard => Form::Variable(self.fresh("_", span)),
             syntax::Form::Now => return Err(time::misplaced(span)),
             syntax::Form::Constant(constant) => Form::Constant(constant.clone()),
+            syntax::Form::Apply(Functor::Coalesce, arguments) if self.declarations.ranges == Ranges::Whole => {
+                self.coalesce(&arguments[0], &arguments[1])?
+            }
             syntax::Form::Apply(functor, arguments) => Form::Apply(*functor, self.expressions(arguments)?),
             syntax::Form::Cast(inner, kind) => return self.cast(inner, *kind, span),
-            syntax::Form::Range(arguments) => {
-                let arguments = self.expressions(arguments)?;
-                let result = self.fresh("", span);
-                self.push(Literal::Range(result, arguments));
-                Form::Variable(result)
-            }
+            syntax::Form::Range(bounds) => self.range(bounds, span)?,
             syntax::Form::Generate(members, arguments) => self.generator(*members, arguments, span)?,
-            syntax::Form::Aggregate(aggregate) => Form::Variable(self.aggregate(aggregate, span)?),
+            syntax::Form::Aggregate(aggregate) if self.context.is_in_coalesce => self.caught(aggregate, span)?,
+            syntax::Form::Aggregate(aggregate) => {
+                let aggregate = self.aggregate(aggregate, span)?;
+                Form::Variable(self.push_aggregate(aggregate))
+            }
         };
         Ok(Expression::new(form, span))
     }
@@ -267,7 +301,7 @@ impl<'t> Expander<'_, 't, '_> {
         Ok(Expression { cast, span, ..inner })
     }
 
-    fn aggregate(&mut self, written: &syntax::Aggregate<'t>, span: Span) -> Result<Variable, Problem> {
+    fn aggregate(&mut self, written: &syntax::Aggregate<'t>, span: Span) -> Result<Aggregate, Problem> {
         let alternatives = alternatives(&written.body, false, self.declarations.role.limits(), self.budget, span)?;
         if alternatives.len() > 1 {
             let help = "derive the disjunction in a relation of its own, which says what is counted once";
@@ -275,27 +309,37 @@ impl<'t> Expander<'_, 't, '_> {
         }
         self.terms += AGGREGATE_TERMS;
         let outside = std::mem::take(&mut self.body);
-        let target = self.expression(&written.target)?;
+        let outer_places = std::mem::take(&mut self.summed_places);
+        let in_target = Context { is_summed: written.summary == Summary::Sum, ..Context::default() };
+        let target = self.within(in_target, |it| it.expression(&written.target))?;
         let of_target = self.body.len();
-        self.conjunction(&alternatives[0])?;
+        self.within(Context::default(), |it| it.conjunction(&alternatives[0]))?;
         let body = std::mem::replace(&mut self.body, outside);
         let result = self.fresh("", span);
         let summary = written.summary;
         let own = if summary.selects() { &[] } else { &body[of_target..] };
-        let existential = existential(own, &self.named_arguments);
+        let mut existential = existential(own, &self.named_arguments);
         self.declarations.counts_range |= !existential.is_empty();
-        let aggregate = Aggregate {
+        existential.extend(std::mem::replace(&mut self.summed_places, outer_places));
+        Ok(Aggregate {
             result,
+            kind: Type::Number,
             summary,
             target,
             body,
             group: BTreeSet::new(),
             witnesses: Vec::new(),
             existential,
+            purpose: Purpose::Plain,
             span,
-        };
+        })
+    }
+
+    /// Gives its result.
+    fn push_aggregate(&mut self, aggregate: Aggregate) -> Variable {
+        let result = aggregate.result;
         self.push(Literal::Aggregate(Box::new(aggregate)));
-        Ok(result)
+        result
     }
 }
 
@@ -327,6 +371,7 @@ fn opposite(test: Test, [a, b]: [Expression; 2]) -> Literal {
         Test::NotContains => Literal::Test(Test::Contains, [a, b]),
         Test::Matches => Literal::Test(Test::NotMatches, [a, b]),
         Test::NotMatches => Literal::Test(Test::Matches, [a, b]),
+        Test::BadPattern => unreachable!("no text has it"),
         Test::CidrContains => Literal::Test(Test::NotCidrContains, [a, b]),
         Test::NotCidrContains => Literal::Test(Test::CidrContains, [a, b]),
         Test::StartsWith => Literal::Test(Test::NotStartsWith, [a, b]),

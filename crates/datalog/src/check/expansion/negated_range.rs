@@ -4,17 +4,27 @@
 //! range cannot be enumerated outside it. `a != b` is the negation of `a = b`.
 //!
 //! `!(p = range(…))` becomes arithmetic, which takes constant time. Anything else becomes `count : { condition } = 0`.
+//!
+//! A count leaves out a way that has no value, while such an instance must derive nothing. So each part without a range is computed
+//! outside the count, and further counts, the *probes*, must find no way that is malformed. A missing member is no such way.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use cutwater_plan::{Constant, Functor, Test};
+use cutwater_plan::{Constant, Functor, Test, value::Fault};
 
-use super::{AGGREGATE_TERMS, Expander};
+use super::{AGGREGATE_TERMS, Context, Expander};
 use crate::{
-    check::{Aggregate, Expression, Form, Literal, Ranges},
+    check::{Aggregate, Expression, Form, Literal, Purpose, Ranges, faults},
     problem::{Problem, Span},
-    syntax::{self, Condition, Summary},
+    syntax::{self, Condition},
 };
+
+/// What is outside the counts of one negated condition.
+pub(super) struct Negation {
+    body: Vec<Literal>,
+    /// The parts that are computed there, by where they are written.
+    hoisted: BTreeMap<Span, Expression>,
+}
 
 impl<'t> Expander<'_, 't, '_> {
     /// The literal for a condition that is to hold for no number of its ranges, if this is one.
@@ -45,46 +55,103 @@ impl<'t> Expander<'_, 't, '_> {
             return Ok(Some(is_zero(is_in_range(number, &bounds, span))));
         }
         self.terms += AGGREGATE_TERMS;
-        let outside = std::mem::take(&mut self.body);
-        let enclosing = self.outside_negation.replace(outside);
+        self.negation = Some(Negation { body: std::mem::take(&mut self.body), hoisted: BTreeMap::new() });
         let positive = self.condition(condition, !negated)?;
         positive.into_iter().for_each(|literal| self.push(literal));
-        let outside = std::mem::replace(&mut self.outside_negation, enclosing).expect("it has just been set");
-        let body = std::mem::replace(&mut self.body, outside);
-        let (result, target) = (self.fresh("", span), number(1, span));
-        let (summary, group, witnesses) = (Summary::Count, BTreeSet::new(), Vec::new());
-        let existential = BTreeSet::new();
-        let count = Aggregate { result, summary, target, body, group, witnesses, existential, span };
-        self.push(Literal::Aggregate(Box::new(count)));
-        Ok(Some(is_zero(Expression::new(Form::Variable(result), span))))
+        let (body, written) = (std::mem::take(&mut self.body), (self.literals, self.terms));
+        let mut probes = Vec::from_iter(self.probe_values(operands)?);
+        if let Condition::Test(Test::Matches, sides) = condition {
+            probes.extend(self.probe_pattern(&sides[0])?);
+        }
+        // The probes are none of the author's literals.
+        (self.literals, self.terms) = written;
+        self.body = self.negation.take().expect("it has just been set").body;
+        // This comes first, so it meets and counts each malformed value, and the probes are demanded only where it is 0.
+        let count = Aggregate::count(self.fresh("", span), body, Purpose::Plain, span);
+        let holds = is_zero(Expression::of(self.push_aggregate(count), span));
+        for probe in probes {
+            let count = Aggregate::count(self.fresh("", span), probe, Purpose::Faults, span);
+            let none = is_zero(Expression::of(count.result, span));
+            self.body.extend([Literal::Aggregate(Box::new(count)), none]);
+            self.declarations.changed_in_13 = true;
+        }
+        Ok(Some(holds))
+    }
+
+    /// A body that holds where an operand with a range is malformed, unless none can be.
+    fn probe_values(&mut self, operands: &[syntax::Expression<'t>]) -> Result<Option<Vec<Literal>>, Problem> {
+        let mut doubtful = Vec::new();
+        for operand in operands.iter().filter(|it| has_range(it)) {
+            let value = self.within(Context { is_probed: true, ..Context::default() }, |it| it.expression(operand))?;
+            self.fault_of(&value)?;
+            doubtful.extend(value.may_be_undefined().then_some(value));
+        }
+        let body = std::mem::take(&mut self.body);
+        Ok(faults::any_has(Fault::Undefined, &doubtful).map(|test| [body, vec![test]].concat()))
+    }
+
+    /// A body that holds where the pattern of a `match` is bad.
+    fn probe_pattern(&mut self, pattern: &syntax::Expression<'t>) -> Result<Option<Vec<Literal>>, Problem> {
+        let empty = Expression::new(Form::Constant(Constant::Symbol("".into())), pattern.span);
+        let test = Literal::Test(Test::BadPattern, [self.expression(pattern)?, empty]);
+        Ok(Some([std::mem::take(&mut self.body), vec![test]].concat()))
     }
 
     /// Within such a `count`, computes outside it an expression that has no range. So its variables have to be grounded there,
-    /// and the rule instance derives nothing if it has no value, as under any `!`.
+    /// and the rule instance derives nothing if it has no value, as under any `!`. A `coalesce` must see that itself, so only
+    /// the variables and aggregates within one are taken out of it.
     pub(super) fn hoisted(&mut self, written: &syntax::Expression<'t>) -> Result<Option<Expression>, Problem> {
-        let stays = matches!(written.form, syntax::Form::Constant(_)) || has_range(written);
-        let Some(outside) = self.outside_negation.take_if(|_| !stays) else { return Ok(None) };
-        let inside = std::mem::replace(&mut self.body, outside);
-        let value = self.expression(written)?;
-        let name = Expression::new(Form::Variable(self.fresh("", written.span)), written.span);
-        self.body.push(Literal::Test(Test::Equal, [name.clone(), value]));
-        self.outside_negation = Some(std::mem::replace(&mut self.body, inside));
-        Ok(Some(name))
+        if self.negation.is_none() {
+            return Ok(None);
+        }
+        let stays = match written.form {
+            syntax::Form::Variable(_) | syntax::Form::Wildcard => false,
+            syntax::Form::Constant(_) => true,
+            _ => self.context.is_in_coalesce || has_range(written),
+        };
+        if stays {
+            self.declarations.changed_in_13 |=
+                self.context.is_in_coalesce && matches!(written.form, syntax::Form::Apply(..));
+            return Ok(None);
+        }
+        let name = |it: &mut Self| {
+            let value = it.expression(written)?;
+            let name = it.fresh("", written.span);
+            it.body.push(Literal::define(name, value));
+            Ok(Expression::of(name, written.span))
+        };
+        self.outside_negation(written.span, name).map(Some)
+    }
+
+    /// Expands what is written at some place outside the counts of a negation, if there is one, and once for all of them.
+    pub(super) fn outside_negation(
+        &mut self,
+        place: Span,
+        expand: impl FnOnce(&mut Self) -> Result<Expression, Problem>,
+    ) -> Result<Expression, Problem> {
+        let Some(Negation { body, mut hoisted }) = self.negation.take() else { return expand(self) };
+        let inside = std::mem::replace(&mut self.body, body);
+        let value = hoisted.get(&place).cloned().map_or_else(|| self.within(Context::default(), expand), Ok)?;
+        hoisted.insert(place, value.clone());
+        self.negation = Some(Negation { body: std::mem::replace(&mut self.body, inside), hoisted });
+        Ok(value)
     }
 }
 
-/// A range within an aggregate is that aggregate's.
 fn has_range(expression: &syntax::Expression<'_>) -> bool {
-    match &expression.form {
-        syntax::Form::Range(_) | syntax::Form::Generate(..) => true,
-        syntax::Form::Apply(_, arguments) => arguments.iter().any(has_range),
-        syntax::Form::Cast(inner, _) => has_range(inner),
-        syntax::Form::Variable(_)
-        | syntax::Form::Wildcard
-        | syntax::Form::Now
-        | syntax::Form::Constant(_)
-        | syntax::Form::Aggregate(_) => false,
-    }
+    has(expression, &|it| it.generates())
+}
+
+/// Whether any part of an expression is so. What is within an aggregate is that aggregate's.
+pub(super) fn has(expression: &syntax::Expression<'_>, is_so: &impl Fn(&syntax::Form<'_>) -> bool) -> bool {
+    is_so(&expression.form)
+        || match &expression.form {
+            syntax::Form::Apply(_, parts) | syntax::Form::Range(parts) | syntax::Form::Generate(_, parts) => {
+                parts.iter().any(|part| has(part, is_so))
+            }
+            syntax::Form::Cast(inner, _) => has(inner, is_so),
+            _ => false,
+        }
 }
 
 /// 1 or 0.
@@ -103,10 +170,6 @@ fn is_in_range(number: Expression, bounds: &[Expression], span: Span) -> Express
 }
 
 fn is_zero(expression: Expression) -> Literal {
-    let zero = number(0, expression.span);
+    let zero = Expression::number(0, expression.span);
     Literal::Test(Test::Equal, [expression, zero])
-}
-
-fn number(number: i64, span: Span) -> Expression {
-    Expression::new(Form::Constant(Constant::Number(number)), span)
 }

@@ -149,6 +149,7 @@ impl Join<'_, '_> {
     /// Binds the variables of the rows that have the kind of change that this pass handles, and match. Returns whether any do.
     pub(super) fn bind_seeds(&mut self, trigger: &Trigger, rows: &[RowId]) -> bool {
         let (change, takes_all, mut undefined) = (self.pass.change, self.pass.takes_all, 0);
+        let default = if let Seed::Fold { reading, .. } = trigger.seed { self.default_of(reading) } else { 0 };
         let (table, frame) = self.table(trigger.source);
         let mut values = Buffer::default();
         let with_change = |change| {
@@ -163,7 +164,8 @@ impl Join<'_, '_> {
             Seed::Fold { reading, .. } => {
                 values = Buffer::new();
                 Some(filter(rows.len(), |at| {
-                    let [old, new] = [OLD, NEW].map(|time| aggregate::value(table, Some(rows[at]), time, reading));
+                    let [old, new] =
+                        [OLD, NEW].map(|time| aggregate::value(table, Some(rows[at]), time, reading, default));
                     undefined += u64::from(reading == Reading::Total && change > 0 && new.is_none());
                     (if change > 0 { new } else { old })
                         .filter(|_| old != new)
@@ -307,9 +309,10 @@ impl Join<'_, '_> {
 
     pub(super) fn fold(&mut self, search: Search, reading: Reading, result: Register) -> bool {
         let (visibility, mut undefined) = (self.pass.visibility(search), 0);
+        let default = self.default_of(reading);
         let (groups, _, ids, _) = self.look_up(search);
         let value = |id: RowId| {
-            let value = |time| aggregate::value(groups, Some(id).filter(|&id| id != NONE), time, reading);
+            let value = |time| aggregate::value(groups, Some(id).filter(|&id| id != NONE), time, reading, default);
             if visibility == BOTH && value(OLD) != value(NEW) {
                 return None;
             }
@@ -321,6 +324,10 @@ impl Join<'_, '_> {
         self.note_undefined(undefined, values.len());
         self.scratch.frame.bind_numbers(result, &Buffer::from_iter(values.iter().map(|value| value.unwrap_or(0))));
         self.scratch.frame.retain(values.len(), |at| values[at].is_some())
+    }
+
+    fn default_of(&self, reading: Reading) -> i64 {
+        if let Reading::OrDefault(Some(symbol)) = reading { self.scratch.frame.column(symbol)[0].into() } else { 0 }
     }
 
     /// The id and the flags of the row that is each binding's key, or that of all.

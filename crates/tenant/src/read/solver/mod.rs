@@ -9,7 +9,8 @@ use std::collections::VecDeque;
 
 use cutwater_engine::{budget::BYTES_PER_WORK, cost};
 use cutwater_plan::{
-    Aggregate, Atom, Expression, Extreme, Fold, Functor, Literal, Range, RuleError, Subsumption, Term, Variable,
+    Aggregate, Atom, Constant, Expression, Extreme, Fold, Functor, Literal, Range, RuleError, Subsumption, Term,
+    Variable, Yields,
     goals::{Access, Clause, Step},
     value::{Fault, Patterns, Steps},
 };
@@ -429,7 +430,7 @@ impl<'t> Solver<'t> {
     }
 
     fn fold(&mut self, step: &Step, aggregate: &Aggregate, bindings: &mut Bindings) -> Solved<Option<Word>> {
-        let Aggregate { fold, ref atom, .. } = *aggregate;
+        let Aggregate { fold, yields, ref atom, .. } = *aggregate;
         let (key, mut sum, mut extreme, mut ranks) = (self.key(step, atom, bindings)?, 0i128, None, Vec::new());
         self.visit_rows(step, key, &mut |solver, row| {
             match fold {
@@ -448,12 +449,17 @@ impl<'t> Solver<'t> {
             Ok(false)
         })?;
         let sum = i64::try_from(sum).ok();
-        self.has_overflowed |= sum.is_none();
-        Ok(match fold {
+        self.has_overflowed |= sum.is_none() && yields == Yields::Value;
+        let value = match fold {
             Fold::Count | Fold::Sum(_) => sum.map(Word::Number),
             Fold::Overflow(_) => sum.is_none().then_some(Word::Number(0)),
             Fold::Min(_) | Fold::Max(_) => extreme,
             Fold::Nth { best, place, .. } => nth(ranks, best, place).map(Word::Number),
+        };
+        Ok(match (yields, value) {
+            (Yields::Lack, _) => Some(Word::Number(value.is_none().into())),
+            (Yields::ValueOrDefault(kind), None) => Some(self.word(Constant::default_of(kind).value())?),
+            _ => value,
         })
     }
 
