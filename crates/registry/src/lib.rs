@@ -50,6 +50,7 @@ type Cursor = (Epoch, Cut);
 pub struct Registry {
     /// Each tenant's queries, by name.
     names: BTreeMap<String, BTreeMap<String, QueryId>>,
+    #[serde(deserialize_with = "with_parameters")]
     queries: BTreeMap<QueryId, Registered>,
     seal: Option<Cursor>,
     /// The acknowledged cursors whose answers would have to be saved, were the floor to pass them.
@@ -89,6 +90,16 @@ struct Registered {
     /// If it has failed while subscriptions needed its diffs, the cut up to which it is still evaluated.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     last_answered: Option<Cut>,
+}
+
+/// Up to format 12, a query could be registered with `. param`, and was then taken to have no parameters. Entries keep their effect,
+/// so subscriptions may have it as a member, which their readers are not told of.
+fn with_parameters<'d, D: serde::Deserializer<'d>>(from: D) -> Result<BTreeMap<QueryId, Registered>, D::Error> {
+    let mut queries = BTreeMap::<QueryId, Registered>::deserialize(from)?;
+    for query in queries.values_mut().filter(|query| !cutwater_datalog::spells_parameters(&query.text)) {
+        query.known.has_parameters = cutwater_datalog::has_parameters(&query.text);
+    }
+    Ok(queries)
 }
 
 impl Registry {
@@ -317,7 +328,7 @@ impl Registry {
         }
         self.names.entry(tenant.clone()).or_default().insert(name.clone(), id);
         let has_parameters = cutwater_datalog::has_parameters(&text);
-        if !has_parameters {
+        if !(has_parameters && cutwater_datalog::spells_parameters(&text)) {
             self.subscriptions.on_registered(&tenant, &name, id);
         }
         let known = Query {

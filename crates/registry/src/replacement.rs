@@ -37,7 +37,8 @@ impl Registry {
         if !self.catalog.has_views(&new.views) {
             return Reply::NoSuchView;
         }
-        if self.subscriptions.naming(&new.tenant, old).next().is_some() && cutwater_datalog::has_parameters(&new.text) {
+        let is_unwatchable = |text| cutwater_datalog::spells_parameters(text) && cutwater_datalog::has_parameters(text);
+        if self.subscriptions.naming(&new.tenant, old).next().is_some() && is_unwatchable(&new.text) {
             return Reply::HasParameters(new.name);
         }
         if let Some((quota, limit)) = self.exceeded_by_replacing(old, &new, quotas) {

@@ -27,7 +27,7 @@ use cutwater_rows::{Effects, Sign};
 use cutwater_topology::{Quota, QuotaExceeded};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::{Cursor, Registry, cursors::Seals, gap_answers::GapAnswers, holds::Holds};
+use super::{Cursor, Registered, Registry, cursors::Seals, gap_answers::GapAnswers, holds::Holds};
 
 /// So many of the latest changes are remembered. A gateway that has missed more looks up all its readers' subscriptions.
 const REMEMBERED_CHANGES: usize = 1024;
@@ -353,6 +353,7 @@ impl Registry {
                     let query = self.queries.get(&id).map(|query| query.known.clone());
                     Member { id, name: name.clone(), from, until: *until, query }
                 });
+                let members = members.filter(|it| it.query.as_ref().is_none_or(|query| !query.has_parameters));
                 let Subscription { changed, complete_from, .. } = *subscription;
                 let summary = subscription.summary(&name, now);
                 Outcome::Found(
@@ -523,7 +524,8 @@ impl Registry {
             Some(Ok(ids)) => ids,
             Some(Err(name)) => return Reply::NoSuchQuery(name),
         };
-        let unwatchable = Vec::from_iter(wanted.extract_if(.., |id| self.queries[id].known.has_parameters));
+        let is_unwatchable = |it: &Registered| it.known.has_parameters && cutwater_datalog::spells_parameters(&it.text);
+        let unwatchable = Vec::from_iter(wanted.extract_if(.., |id| is_unwatchable(&self.queries[id])));
         if let Some(id) = unwatchable.first().filter(|_| !has_all) {
             return Reply::HasParameters(self.queries[id].name.clone());
         }
