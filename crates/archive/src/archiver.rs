@@ -471,8 +471,14 @@ mod tests {
             (record.last.branch, record.run.former) = (Some(BranchId(7)), vec![ClusterId(2)]);
             let mut lineage = Lineage::default();
             branches.iter().for_each(|&(first, id)| lineage.push(Cut(first), BranchId(id)));
-            let tip =
-                Tip { epoch: Epoch { began, nonce }, cut: Cut(cut), lineage, last_earlier: None, last_before_11: None };
+            let tip = Tip {
+                epoch: Epoch { began, nonce },
+                cut: Cut(cut),
+                lineage,
+                last_earlier: None,
+                last_before_11: None,
+                last_before_13: None,
+            };
             judge(&record, ClusterId(cluster), &tip)
         };
         let (open, restored) = (&Kind::Cuts, &Kind::Restored { after: 8, epochs: vec![44] });

@@ -274,6 +274,7 @@ impl RegistryClient {
             (PendingRequest::Tip, Reply::Tip(tip)) => {
                 (tenants.backlog.replayed, tenants.backlog.last_earlier) = (tip.cut, tip.last_earlier);
                 tenants.backlog.last_before_11 = tip.last_before_11;
+                tenants.backlog.last_before_13 = tip.last_before_13;
             }
             (pending, Reply::Done | Reply::Gone) => self.complete(&pending),
             (PendingRequest::Save(pin, upload, _), Reply::Saving(offset)) => {

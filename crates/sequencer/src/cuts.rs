@@ -44,6 +44,9 @@ pub struct CutEntry {
     /// Fields are stored by position, so such an entry must have `expectations`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub marks_11: bool,
+    /// The same for format 13. Such an entry must have `marks_11`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub marks_13: bool,
 }
 
 /// What a cut is the first of.
@@ -156,6 +159,9 @@ pub struct Cuts {
     /// The archives that follow the cluster, or have done so. The latest note is the last.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub archives: Vec<ArchiveNote>,
+    /// As `first_in_11`, for format 13.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_in_13: Option<Cut>,
 }
 
 fn is_zero(number: &u64) -> bool {
@@ -226,6 +232,7 @@ impl Cuts {
         self.entry = end;
         self.last_earlier = entry.is_earlier.then_some(self.cut).or(self.last_earlier);
         self.first_in_11 = self.first_in_11.or(entry.marks_11.then_some(self.cut));
+        self.first_in_13 = self.first_in_13.or(entry.marks_13.then_some(self.cut));
         self.floor = self.floor.max(entry.floor);
         self.failed.retain(|_, failed| failed.forget_through(self.floor));
         self.failed_tenants.retain(|_, tenants| {
@@ -287,13 +294,19 @@ impl Cuts {
                 lineage: self.lineage.clone(),
                 last_earlier: self.last_earlier,
                 last_before_11: self.last_before_11(),
+                last_before_13: self.last_before(self.first_in_13),
             })
         };
         self.epoch.map_or(Reply::Unknown, tip)
     }
 
     fn last_before_11(&self) -> Option<Cut> {
-        self.first_in_11.map_or(Some(self.cut), |first| first.0.checked_sub(1).map(Cut))
+        self.last_before(self.first_in_11)
+    }
+
+    /// The last cut before the first of some format, which may be yet to come.
+    fn last_before(&self, first: Option<Cut>) -> Option<Cut> {
+        first.map_or(Some(self.cut), |first| first.0.checked_sub(1).map(Cut))
     }
 
     /// Its epoch, and the last cut of that which is of a format before 11. `None` until there is a later cut.

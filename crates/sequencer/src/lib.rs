@@ -234,7 +234,8 @@ impl Sequencer {
             // The time waits with them, or their sources might seem stale.
             (heads, time) = (Vec::new(), time.min(cuts.time + 1));
         }
-        let marks_11 = cuts.first_in_11.is_none();
+        let marks_13 = cuts.first_in_13.is_none();
+        let marks_11 = marks_13 || cuts.first_in_11.is_none();
         CutEntry {
             begins,
             time,
@@ -247,6 +248,7 @@ impl Sequencer {
                 .or_else(|| marks_11.then(|| cuts.expectations.clone())),
             is_earlier: false,
             marks_11,
+            marks_13,
         }
     }
 

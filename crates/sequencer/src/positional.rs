@@ -116,6 +116,6 @@ impl From<CutEntry> for cuts::CutEntry {
             Begins::Fence(program, failure, id) => cuts::Begins::Fence(program, failure.into(), id),
         };
         let heads = heads.into_iter().map(|(slot, head)| (slot, head.into())).collect();
-        cuts::CutEntry { begins, time, heads, floor, lagging, expectations: None, is_earlier: true, marks_11: false }
+        cuts::CutEntry { begins, time, heads, floor, lagging, is_earlier: true, ..Default::default() }
     }
 }

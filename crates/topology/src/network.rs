@@ -99,8 +99,8 @@ impl Network {
         may_name_one.then(|| self.views_named_in(text, is_operator))?.into_iter().find(is_lost)
     }
 
-    /// Whether a query, or any program that it depends on, `has` a certain use of a `range`, which [`earlier`] releases read otherwise.
-    pub fn depends_on_range(&self, text: &str, is_operator: bool, has: fn(&Plan) -> bool) -> bool {
+    /// Whether a query, or any program that it depends on, `has` a certain form, which [`earlier`] releases read otherwise.
+    pub fn depends_on_form(&self, text: &str, is_operator: bool, has: fn(&Plan) -> bool) -> bool {
         let is_behind = |from: &[Output], programs: &BTreeSet<ProgramId>| {
             from.iter().any(|output| matches!(output.publisher, Publisher::Program(id) if programs.contains(&id)))
         };
@@ -110,7 +110,7 @@ impl Network {
                 programs.insert(id);
             }
         }
-        (earlier::may_have_range(text) || !programs.is_empty())
+        (earlier::may_have_changed(text) || !programs.is_empty())
             && self.compile_query(text, is_operator).is_ok_and(|(plan, views)| {
                 has(&plan) || views.iter().any(|view| is_behind(&self.views[view].from, &programs))
             })

@@ -253,6 +253,7 @@ fn cuts(format: u32) -> Vec<CutEntry> {
             expectations: None,
             is_earlier: false,
             marks_11: false,
+            marks_13: false,
         },
         CutEntry { begins: Begins::Branch(BranchId(u64::MAX - 2)), time: EPOCH.began + 36, ..CutEntry::default() },
         CutEntry { begins: Begins::Failure(ProgramId(300), failure), ..CutEntry::default() },

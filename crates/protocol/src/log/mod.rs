@@ -384,6 +384,9 @@ pub struct Tip {
     /// The same for a format before 11. Up to there, a `count` or `sum` had a way for each number of a `range`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_before_11: Option<Cut>,
+    /// The same for a format before 13. Up to there, a generator or an aggregate could lose its meaning in a `coalesce`, a negation or a target.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_before_13: Option<Cut>,
 }
 
 /// Why requests are refused for now.

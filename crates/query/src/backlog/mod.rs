@@ -60,6 +60,8 @@ pub(crate) struct Backlog {
     pub(crate) last_earlier: Option<Cut>,
     /// The same for a format before 11.
     pub(crate) last_before_11: Option<Cut>,
+    /// The same for a format before 13.
+    pub(crate) last_before_13: Option<Cut>,
     /// A tenant before this cut is too slow to hold the floor.
     pub(crate) released: Cut,
     /// The cut to which the floor is about to rise, or has risen.
@@ -84,13 +86,17 @@ pub(crate) struct PublicBacklog {
     pub(crate) payers: BTreeSet<(usize, TenantId)>,
 }
 
-/// The last cut that was served with some other meaning of a `range`, and whether a plan has that use of one.
+/// The last cut that was served with another meaning of some form, and whether a plan has that form.
 type ChangeOfMeaning = (Option<Cut>, fn(&Plan) -> bool);
 
 impl Backlog {
     /// The earliest comes first.
-    pub(crate) fn changes_of_meaning(&self) -> [ChangeOfMeaning; 2] {
-        [(self.last_earlier, |plan| plan.negates_range), (self.last_before_11, |plan| plan.counts_range)]
+    pub(crate) fn changes_of_meaning(&self) -> [ChangeOfMeaning; 3] {
+        [
+            (self.last_earlier, |plan| plan.negates_range),
+            (self.last_before_11, |plan| plan.counts_range),
+            (self.last_before_13, |plan| plan.changed_in_13),
+        ]
     }
 
     pub(crate) fn new(disk: Arc<dyn Disk>, limits: Limits) -> Self {
@@ -101,6 +107,7 @@ impl Backlog {
             replayed: Cut(u64::MAX),
             last_earlier: Some(Cut(u64::MAX)),
             last_before_11: Some(Cut(u64::MAX)),
+            last_before_13: Some(Cut(u64::MAX)),
             released: Cut(0),
             sealed: Cut(0),
             views: HashMap::default(),

@@ -95,11 +95,11 @@ impl Saved {
 }
 
 impl Query {
-    /// Whether an earlier release gave it other answers in a network, because of a use of a `range` that a plan `has`.
+    /// Whether an earlier release gave it other answers in a network, because of a form that a plan `has`.
     pub(crate) fn is_reinterpreted(&self, network: &Network, has: fn(&Plan) -> bool) -> bool {
         self.text
             .as_ref()
-            .is_some_and(|text| network.depends_on_range(&text.rules.join(), text.compiler.is_operator, has))
+            .is_some_and(|text| network.depends_on_form(&text.rules.join(), text.compiler.is_operator, has))
     }
 
     /// The acknowledged cuts whose answers have not been saved.

@@ -79,6 +79,7 @@ impl Role for Upstream {
                         lineage: lineage(),
                         last_earlier: None,
                         last_before_11: None,
+                        last_before_13: None,
                     };
                     io.send(link, &Notice::Reply { id, reply: log::Reply::Tip(tip) });
                 }

@@ -35,7 +35,7 @@ impl WatchState {
                 "a program that the query reads has failed, and no earlier answer is within the retention",
             )),
             EndReason::Reinterpreted(query) => Err(gone(&format!(
-                "the cursor is from before the upgrade, and the query `{}` depends on a negated or counted `range`, whose meaning has been corrected",
+                "the cursor is from before the upgrade, and the query `{}` depends on a rule whose meaning has been corrected",
                 self.request.queries[query]
             ))),
             EndReason::Mixes(query, why) => Err(Refusal::new(ErrorCode::MixesTenants, self.not_partial(query, &why))),
