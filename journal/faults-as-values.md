@@ -19,7 +19,7 @@ A negation gets a second `count`, of its malformed ways. No rule without these f
 **What went wrong on the way.**
 
 - With the second count first, the real one was never demanded for a malformed document, so the metrics missed it. It now comes second, and is demanded only where the negation would hold.
-- The added literals took from a query's budget: one random rule no longer compiled. Lowering such a text may now take 16 times the steps. At 8 times, two of the four widest queries that 0.8.0 takes were still refused. They take 36 to 105 ms on a busy machine.
+- The added literals took from a query's budget: one random rule no longer compiled. Lowering such a text may now take 32 times the steps. Of the four widest queries that 0.8.0 takes, two were refused at 8 times, and some still at 16. They take 36 to 105 ms on a busy machine.
 - The counts of an aggregate repeat what is within it, so nesting doubles them. A test of deep nesting filled the memory. They now have a limit, which such nesting reaches between the depths 9 and 15.
 
 **The tests.** `engine/tests/delta/syntax/` writes random rules as trees, and walks those with an interpreter that shares only the functors with the compiler. The reference, a program, three workers, a query and a read with a parameter must agree with it through four

@@ -1,6 +1,6 @@
 //! How large a text may be. Beyond any limit it is refused, with a diagnostic that names the limit.
 //!
-//! A query's limits keep a hostile tenant's text to some tens of milliseconds of compiling. A program is the operator's, and its
+//! A query's limits keep a hostile tenant's text to a fraction of a second of compiling. A program is the operator's, and its
 //! limits only keep the compiler within a 2 MiB stack and a few seconds.
 
 use crate::problem::{Problem, Span};
@@ -17,7 +17,7 @@ pub(crate) const MAX_ERRORS: usize = 100;
 const ERROR_STEPS: usize = 8;
 
 /// A text in which faults are kept or looked for may come to so many times the rules and the steps, as those literals are not its author's.
-const FAULT_GROWTH: usize = 16;
+const FAULT_GROWTH: usize = 32;
 
 /// The limits that differ between programs and queries.
 #[derive(Clone, Copy, Debug)]
