@@ -287,6 +287,7 @@ impl RegistryClient {
             (PendingRequest::Tip, Reply::Tip(tip)) => {
                 (tenants.backlog.replayed, tenants.backlog.last_earlier) = (tip.cut, tip.last_earlier);
                 tenants.backlog.last_before_11 = tip.last_before_11;
+                tenants.backlog.last_before_13 = tip.last_before_13;
             }
             (PendingRequest::Petition(id, petition), reply) => match reply {
                 Reply::Leads(leads) => tenants.settle_claim(id, leads),
