@@ -40,6 +40,7 @@ pub(crate) use self::{
     prefixes::ROWS_INDEXED_AT_ONCE,
     repair::{Fate, Hidden, Suspects},
     segment::{SavedSegment, Segment},
+    segments::LARGE_ROW_BYTES,
     selection::Selection,
 };
 use crate::storage::LogFiles;
@@ -374,6 +375,11 @@ impl Heap {
     /// The size of its rows, with about two bytes for each.
     pub(crate) fn bytes(&self) -> u64 {
         self.segments.live_bytes
+    }
+
+    /// A random number that only this replica knows.
+    pub(crate) fn nonce(&self) -> u64 {
+        self.segments.next_file
     }
 
     pub(crate) fn digest(&self) -> u64 {

@@ -17,6 +17,8 @@ pub(super) const ID_BITS: u32 = 36;
 const SEGMENT_ROWS: usize = SEGMENT_BLOCKS * BLOCK_ROWS;
 /// No more is prefetched than this, beyond the size of the changes themselves. The other rows are read as they change.
 const PREFETCHED_BYTES: usize = cutwater_runtime::mib(8);
+/// A row of this size has a block of its own, so that reading a small row never costs as much as a large one.
+pub(crate) const LARGE_ROW_BYTES: usize = cutwater_runtime::kib(4);
 
 /// The number of a segment, and a place in it. A number is used again once its segment is gone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -51,7 +53,7 @@ pub(super) struct Segments {
     all: Vec<Option<Arc<Segment>>>,
     /// The one that takes new rows, unless it is full.
     open: Option<usize>,
-    next_file: u64,
+    pub(super) next_file: u64,
     pub(super) live_bytes: u64,
     pub(super) dead_bytes: u64,
     /// What has been appended since the last attempt to write.
@@ -121,6 +123,9 @@ impl Segments {
     }
 
     pub(super) fn append(&mut self, table: TableId, row: Row<'_>) -> RowId {
+        if row.as_bytes().len() >= LARGE_ROW_BYTES {
+            self.end_block();
+        }
         let number = self.open.filter(|&open| !self.get(open).is_full()).unwrap_or_else(|| {
             self.next_file = self.next_file.wrapping_add(1);
             self.add(Segment::new(self.next_file))
