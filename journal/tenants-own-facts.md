@@ -7,7 +7,7 @@ A tenant's waivers and settings are facts, but only a source's token could write
 A source with a `tenant_column` takes a tenant's token. The other ways were a source for each tenant, which costs a log each, and facts in a query's text, which programs cannot read.
 
 - **Rows.** The tenant must be the first column of every relation, and in every key. So the gateway checks one value of each row and scope, and no insert can displace another's row.
-- **Producers** are prefixed with the tenant. A source never forgets a producer, so a tenant could have filled it with names: it keeps the 1,024 latest of each tenant.
+- **Producers** are prefixed with the tenant. A source never forgets a producer, so a tenant could have filled it with names: it kept the 1,024 latest of each tenant, and now forgets only [temporary ones](temporary-producers.md).
 - **The quota `facts`** is judged as the batch is applied, by its net effect. A count at the gateway would be passed by writes in flight together, and one that ignored deletes would stop a tenant at its quota from reloading.
 - **Time.** Whatever holds a source or a cut is refused: parts, `alone`, `follows`, heartbeats.
 

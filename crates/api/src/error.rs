@@ -94,11 +94,13 @@ pub enum ErrorCode {
     PositionGone,
     /// This part of the log is no longer kept.
     LogGone,
+    /// A tenant's temporary producer may have written and been forgotten. Nothing is written under its name again.
+    ProducerForgotten,
     /// The body, or a row in it, is too large.
     BodyTooLarge,
     /// The tenant has as many queries as it may have.
     TooManyQueries,
-    /// The write would leave the tenant with more facts in its source than it may have.
+    /// The write would leave the tenant with more facts or producers in its source than it may have.
     TooManyFacts,
     /// The tenant has as many streams at this gateway as it may have, or they name as many queries.
     TooManyStreams,

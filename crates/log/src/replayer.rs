@@ -98,7 +98,7 @@ struct Log {
 
 impl Log {
     fn new(state: State, files: LogFiles) -> Log {
-        let effects = Effects::new(files.clone(), state.head.ordinal());
+        let effects = Effects::new(files.clone(), &state);
         Log { began: state.head, state, effects, files, queue: VecDeque::new(), kept: None }
     }
 

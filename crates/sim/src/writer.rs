@@ -111,6 +111,7 @@ impl Writer<'_> {
             continued,
         };
         let (mut batch, index) = (BatchBuilder::default(), cluster.history().writes.len());
+        batch.is_owned = true;
         if cluster.spec.has_feeds {
             batch.declare_key(ids[KEYED], &KEY);
         }
@@ -190,7 +191,11 @@ impl Writer<'_> {
 
     /// Asks where it left off.
     async fn confirm(&mut self, latest: LatestWrite) {
-        let request = Request::LatestWrite { source: self.source, producer: self.producer.clone().expect("a name") };
+        let request = Request::LatestWrite {
+            source: self.source,
+            tenant: None,
+            producer: self.producer.clone().expect("a name"),
+        };
         if let Some(reply) = attempt(self.cluster, &mut self.rng, request).await {
             assert_eq!(reply, Reply::LatestWrite(Some(latest)), "promise 1: a producer's latest write is another");
         }

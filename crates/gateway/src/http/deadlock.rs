@@ -20,7 +20,7 @@ pub(super) async fn is_deadlocked<Call: Future<Output = Reply>>(
     mut follows: Vec<(SourceId, Position)>,
     call: impl Fn(Request) -> Call,
 ) -> bool {
-    let latest = call(Request::LatestWrite { source, producer }).await;
+    let latest = call(Request::LatestWrite { source, tenant: None, producer }).await;
     if !matches!(latest, Reply::LatestWrite(Some(LatestWrite { continued: true, .. }))) {
         return false;
     }

@@ -65,7 +65,9 @@ fn status(code: ErrorCode) -> StatusCode {
         | ErrorCode::HostConflict
         | ErrorCode::HasFacts
         | ErrorCode::BreaksQueries => StatusCode::CONFLICT,
-        ErrorCode::CursorGone | ErrorCode::PositionGone | ErrorCode::LogGone => StatusCode::GONE,
+        ErrorCode::CursorGone | ErrorCode::PositionGone | ErrorCode::LogGone | ErrorCode::ProducerForgotten => {
+            StatusCode::GONE
+        }
         ErrorCode::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
         ErrorCode::TooManyQueries
         | ErrorCode::TooManyFacts

@@ -130,6 +130,22 @@ pub(super) fn refusal(purpose: Purpose, reply: log::Reply) -> Refusal {
         ),
         log::Reply::QuotaExceeded(exceeded) if purpose == Purpose::Source => exceeded.into(),
         log::Reply::QuotaExceeded(exceeded) => Refusal { code: ErrorCode::TooManyQueries, ..exceeded.into() },
+        log::Reply::ProducerRefused(log::ProducerRefusal::Forgotten) => Refusal::new(
+            ErrorCode::ProducerForgotten,
+            "the source has forgotten temporary producers that were made as late as this one, and cannot tell what it has written; \
+             go on under a new name. If this one is new, its maker's clock is behind",
+        ),
+        log::Reply::ProducerRefused(log::ProducerRefusal::TooMany) => Refusal::at_limit(
+            ErrorCode::TooManyFacts,
+            "facts",
+            "this tenant has as many producers and checkpoints as its quota `facts` allows; use a name that has written before, \
+             or a temporary one, which ends in `~made~` and the milliseconds since 1970",
+        ),
+        log::Reply::ProducerRefused(log::ProducerRefusal::TooFast) => Refusal::at_limit(
+            ErrorCode::TooManyRequests,
+            "facts",
+            "this tenant makes more producers in a minute than its quota `facts` allows; use each for more writes, or send the request again later",
+        ),
         log::Reply::NoSuchView => {
             Refusal::new(ErrorCode::Unavailable, "a new revision has changed the views; send the request again")
         }

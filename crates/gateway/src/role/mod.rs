@@ -237,8 +237,8 @@ impl Gateway {
             Request::Rows(source, rows) => {
                 shared.call(io, request_id, Purpose::Source, log::Request::Rows(source, rows))
             }
-            Request::LatestWrite { source, producer } => {
-                shared.call(io, request_id, Purpose::Source, log::Request::LatestWrite { source, producer });
+            Request::LatestWrite { source, tenant, producer } => {
+                shared.call(io, request_id, Purpose::Source, log::Request::LatestWrite { source, tenant, producer });
             }
             Request::Reach { source, mark, enough } => {
                 let latest = shared.cuts.follower.latest_vector().filter(|it| !is_outdated && it.mark(source) == mark);

@@ -65,6 +65,8 @@ pub enum Request {
     LatestWrite {
         /// The source.
         source: SourceId,
+        /// The tenant whose producer it is, unless it is the source's own.
+        tenant: Option<String>,
         /// The producer's name.
         producer: String,
     },

@@ -25,7 +25,7 @@ use cutwater_protocol::{
     log::{
         AnswerId, Command, Format3Allowance, IdempotencyKey, Registration, Transaction,
         archive::{ArchiveChange, ArchiveNote, Point, Standing},
-        batch::{Batch, BatchBuilder, Header},
+        batch::{Arrival, Batch, BatchBuilder, ByTenant, Header},
     },
     report::{Cause, Failure},
 };
@@ -146,6 +146,15 @@ fn stamped() -> Batch {
     batch.finish(Header::default())
 }
 
+fn of_a_tenant() -> Batch {
+    let mut batch = BatchBuilder::default();
+    batch.is_owned = true;
+    batch.end_transaction();
+    let idempotency_key = Some(IdempotencyKey { producer: "job~made~300".into(), seq: 1 });
+    let (tenant, arrival) = (ByTenant { name: "acme".into(), facts: 300 }, Arrival { time: EPOCH.began, salt: 7 });
+    batch.finish(Header { idempotency_key, ..Header::default() }).by_tenant(tenant, Some(arrival), str::to_owned)
+}
+
 /// The transactions, each in the form of format 3, and then the batches.
 fn source_entries(format: u32) -> impl Iterator<Item = Bytes> {
     let old = |each: Transaction| {
@@ -159,6 +168,7 @@ fn source_entries(format: u32) -> impl Iterator<Item = Bytes> {
         conditional().into_parts().1,
         stamped().into_parts().1,
         fence_entry(STAMP),
+        of_a_tenant().into_parts().1,
     ])
 }
 
@@ -419,7 +429,7 @@ fn entries_of_every_format_decode_to_the_same_values() {
             match samples.get(number) {
                 Some(batch) => assert_same(Batch::decode(entry.clone()).unwrap().transactions(), batch.transactions()),
                 None if entry[0] == MARK_ENTRY[0] => assert_eq!(entry[..], MARK_ENTRY),
-                None if *entry == fence_entry(STAMP) => {}
+                None if *entry == fence_entry(STAMP) || *entry == of_a_tenant().into_parts().1 => {}
                 None if number > samples.len() => {
                     assert_eq!(Batch::decode(entry.clone()).unwrap(), newer[number - samples.len() - 2])
                 }

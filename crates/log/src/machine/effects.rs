@@ -6,15 +6,21 @@
 //!
 //! An *index* here is an [ordinal](cutwater_protocol::Head::ordinal), as a cut may end within an entry.
 
-use std::{collections::VecDeque, io, sync::Arc};
+use std::{
+    collections::VecDeque,
+    hash::{DefaultHasher, Hasher},
+    io,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use cutwater_protocol::Stop;
 use cutwater_rows::{Changes, Row, Sign};
 use cutwater_runtime::{File, IS_CRAMPED, mib, segment::Block};
 use lz4_flex::block as lz4;
-use xxhash_rust::xxh3::xxh3_64;
 
+use super::State;
+use crate::heap::Heap;
 use crate::storage::{LogFiles, malformed};
 
 const PARTITIONS: usize = if IS_CRAMPED { 3 } else { 256 };
@@ -32,6 +38,8 @@ pub(crate) struct Effects {
     /// Where cuts must end among them, as far as the applier has not taken that.
     pub(crate) stops: Vec<Stop>,
     files: Option<LogFiles>,
+    /// Of the hash that partitions them. No writer knows it, so none can choose rows that all fall into one partition.
+    key: u64,
     /// The last index at which a cut may end, and the size of the rows since then and since the last spill.
     stable: u64,
     unspilled_bytes: usize,
@@ -64,9 +72,10 @@ pub(crate) struct Pieces {
 }
 
 impl Effects {
-    /// For the entries of a log after an index at which a cut may end.
-    pub(crate) fn new(files: LogFiles, stable: u64) -> Effects {
-        Effects { files: Some(files), stable, ..Effects::default() }
+    /// For the entries of a log after a state at which a cut may end.
+    pub(crate) fn new(files: LogFiles, state: &State) -> Effects {
+        let (stable, key) = (state.head.ordinal(), state.heap().map_or(0, Heap::nonce));
+        Effects { files: Some(files), key, stable, ..Effects::default() }
     }
 
     pub(super) fn push(&mut self, relation: usize, sign: Sign, row: Row<'_>) {
@@ -115,7 +124,7 @@ impl Effects {
 
     fn spill(&mut self) -> io::Result<()> {
         let Some(LogFiles { disk, log, .. }) = &self.files else { return Ok(()) };
-        let partitions = partition(self.in_memory.between(self.stable, u64::MAX));
+        let partitions = partition(self.key, self.in_memory.between(self.stable, u64::MAX));
         let size = partitions.iter().map(|bytes| bytes.len() as u64).sum();
         disk.check_room_to_compact(size)?;
         if self.spills.back().is_none_or(|last| last.after != self.stable) {
@@ -142,7 +151,7 @@ impl Effects {
         if spills.is_empty() {
             return Taken::Whole(self.in_memory.take_through(index));
         }
-        let partitions = partition(self.in_memory.between(0, index));
+        let partitions = partition(self.key, self.in_memory.between(0, index));
         self.in_memory.drop_through(index);
         Taken::InPieces(Pieces { partitions, spills })
     }
@@ -174,10 +183,13 @@ impl Pieces {
     }
 }
 
-fn partition<'a>(effects: impl Iterator<Item = (usize, Sign, Row<'a>)>) -> Vec<Vec<u8>> {
+fn partition<'a>(key: u64, effects: impl Iterator<Item = (usize, Sign, Row<'a>)>) -> Vec<Vec<u8>> {
     let mut partitions = vec![Vec::new(); PARTITIONS];
     for (relation, sign, row) in effects {
-        let bytes = &mut partitions[xxh3_64(row.as_bytes()) as usize % PARTITIONS];
+        let mut hasher = DefaultHasher::new();
+        hasher.write_u64(key);
+        hasher.write(row.as_bytes());
+        let bytes = &mut partitions[hasher.finish() as usize % PARTITIONS];
         postcard::to_io(&(relation, sign, row.as_bytes().len()), &mut *bytes).expect("numbers can be encoded");
         bytes.extend_from_slice(row.as_bytes());
     }
@@ -196,4 +208,16 @@ fn decode(mut bytes: &[u8]) -> impl Iterator<Item = (usize, Sign, Row<'_>)> {
 fn read(block: &Block<()>) -> io::Result<Vec<u8>> {
     let payload = block.read()?;
     lz4::decompress_size_prepended(postcard::from_bytes(&payload).map_err(malformed)?).map_err(malformed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_that_share_a_partition_under_one_key_do_not_under_another() {
+        let rows = Vec::from_iter((0..10_000).map(|number: i64| Row::encode([number.into()])));
+        let first = partition(1, rows.iter().map(|row| (0, Sign::Insert, Row::from_bytes(row)))).swap_remove(0);
+        assert!(partition(2, decode(&first)).iter().all(|part| 2 * part.len() < first.len()));
+    }
 }

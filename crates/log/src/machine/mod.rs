@@ -6,9 +6,12 @@
 mod effects;
 mod fence;
 mod marks;
+mod misses;
 mod pipelines;
 pub(crate) mod positional;
+mod producers;
 mod relations;
+mod rooms;
 pub(crate) mod slices;
 mod source;
 mod tenants;
@@ -90,7 +93,7 @@ impl State {
     /// Gives a source its rows.
     pub(crate) fn with_heap(mut self, heap: Heap) -> State {
         if let StateMachine::Source(source) = &mut self.machine {
-            (source.heap, source.facts) = (heap, Default::default());
+            (source.heap, source.facts, source.misses) = (heap, Default::default(), Default::default());
         }
         self
     }

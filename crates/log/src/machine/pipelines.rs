@@ -9,13 +9,20 @@ use std::collections::BTreeMap;
 use cutwater_protocol::log::batch::Pipelined;
 use serde::{Deserialize, Serialize};
 
-use super::source::{LastWrite, ProducerKey};
+use super::producers::{LastWrite, ProducerKey};
 
 /// Those of the producers whose latest write was in one.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Pipelines {
     /// The id of each, and the writes before the latest that were unanswered.
     by_producer: BTreeMap<ProducerKey, (u64, Vec<LastWrite>)>,
+}
+
+/// The writes that may yet be retried once one has this place, given its producer's previous one and those before that.
+pub(super) fn unanswered(place: Option<Pipelined>, previous: Option<(LastWrite, &[LastWrite])>) -> Vec<LastWrite> {
+    let Some((place, (last, earlier))) = place.zip(previous) else { return Vec::new() };
+    let answered = (earlier.len() + 1).saturating_sub(place.unanswered.into());
+    earlier.iter().copied().chain([last]).skip(answered).collect()
 }
 
 impl Pipelines {
@@ -25,14 +32,12 @@ impl Pipelines {
         place.is_none_or(|place| place.unanswered == 0 || continues(place.id))
     }
 
-    /// A write has taken the place of its producer's `previous` one.
-    pub(super) fn on_write(&mut self, producer: ProducerKey, place: Option<Pipelined>, previous: Option<LastWrite>) {
-        let (_, mut earlier) = self.by_producer.remove(&producer).unwrap_or_default();
-        if let Some(Pipelined { id, unanswered }) = place {
-            earlier.extend(previous);
-            earlier.drain(..earlier.len().saturating_sub(unanswered.into()));
-            self.by_producer.insert(producer, (id, earlier));
-        }
+    /// A producer's latest write has this place, and these [`unanswered`] ones before it.
+    pub(super) fn set(&mut self, producer: ProducerKey, place: Option<Pipelined>, earlier: Vec<LastWrite>) {
+        match place {
+            Some(Pipelined { id, .. }) => self.by_producer.insert(producer, (id, earlier)),
+            None => self.by_producer.remove(&producer),
+        };
     }
 
     /// The writes before a producer's latest that may be retried.

@@ -13,7 +13,8 @@ use serde::{Deserialize, de::DeserializeOwned};
 
 use super::{
     Cuts, Registry, State, StateMachine,
-    source::{Checkpoints, Producers, Source},
+    producers::{Checkpoints, Producers},
+    source::Source,
 };
 use crate::heap::Heap;
 

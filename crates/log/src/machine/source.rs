@@ -1,8 +1,4 @@
-//! A source: its current rows, which turn any write into an exact delta, and each producer's latest write.
-//!
-//! Producers are idempotent, as Kafka's are: a batch is applied only if its first `seq` is beyond its producer's latest.
-//! A `consecutive` batch must also leave no gap, which makes it a compare-and-set, even in a log that was put back.
-//! A retry may come at any time, so no producer is ever forgotten, but for a [tenant's](super::tenants). Each costs about what a small row does.
+//! A source: its current rows, which turn any write into an exact delta, and each [producer's](super::producers) latest write.
 //!
 //! A producer whose latest write was `continued` *holds* the source. Its writes are applied and answered like any others,
 //! but no cut may end in the log until nobody holds it. The last such place is what Kafka calls the last stable offset.
@@ -10,6 +6,7 @@
 //! A transaction that is `alone` has a [`Stop`] before and after it, even within a batch. Behind a hold it has none.
 
 use std::{
+    cell::Cell,
     collections::{BTreeMap, BTreeSet},
     io,
     sync::Arc,
@@ -18,33 +15,31 @@ use std::{
 use cutwater_protocol::{
     Mark, Position, Stop,
     log::{
-        LatestWrite, Overload, Reply, Scope,
-        batch::{Change, Header, Lists, Preamble},
+        Overload, Reply, Scope,
+        batch::{Arrival, Change, Header, Lists, Preamble},
     },
 };
-use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Tally};
+use cutwater_rows::{Arity, Changes, ChangesBuilder, Row, Sign, Tally};
 use cutwater_topology::{Declaration, Quota, QuotaExceeded, RelationTable};
-use foldhash::fast::RandomState;
-use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_128;
+use sha2::{Digest, Sha256};
 
 use super::{
     Effects, Head, fence,
     fence::Fence,
     marks,
     marks::Marks,
+    misses::{Misses, matches},
     pipelines::Pipelines,
+    producers::{Checkpoints, Producers, TenantProducers},
     relations,
-    tenants::{Facts, TenantProducers},
-    write_digest::digest,
+    rooms::Rooms,
+    tenants::Facts,
 };
 use crate::{heap::Heap, storage::unreadable};
 
 /// What a leader proposes in place of a write whose scoped clear would hold up the log. It has every replica begin the index for that.
 pub(crate) const INDEXING_ENTRY: &[u8] = &[7];
-/// About what a producer takes of a snapshot, less its checkpoint.
-const PRODUCER_BYTES: u64 = 40;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Source {
@@ -72,8 +67,15 @@ pub(crate) struct Source {
     pub(super) has_heartbeats: bool,
     #[serde(default, skip_serializing_if = "TenantProducers::is_empty")]
     pub(super) tenant_producers: TenantProducers,
+    #[serde(default, skip_serializing_if = "Rooms::is_empty")]
+    pub(super) rooms: Rooms,
+    /// The position of the first write whose producer is known by its owner too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) owned_from: Option<Position>,
     #[serde(skip)]
     pub(super) facts: Facts,
+    #[serde(skip)]
+    pub(super) misses: Misses,
 }
 
 /// The producers whose latest write to a source was `continued`. A clone shares their names.
@@ -110,44 +112,21 @@ impl Holders {
     }
 }
 
-pub(super) type Producers = IndexMap<ProducerKey, LastWrite, RandomState>;
-/// A hash of a producer's name, so that each takes the same few bytes.
-pub(super) type ProducerKey = u128;
-
-/// The `seq` and the position are those of the batch's last transaction. There may be millions, so they are stored without names.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-#[serde(from = "(u64, u64, Position)", into = "(u64, u64, Position)")]
-pub(super) struct LastWrite {
-    seq: u64,
-    digest: u64,
-    position: Position,
+/// Whether a tenant's transaction has changed anything on balance. It could choose rows that leave the heap's digest as it was.
+struct NetChange {
+    arrival: Option<Arrival>,
+    /// Of the hashes of the rows that have come, less those that have gone.
+    sum: u64,
 }
 
-impl From<(u64, u64, Position)> for LastWrite {
-    fn from((seq, digest, position): (u64, u64, Position)) -> Self {
-        LastWrite { seq, digest, position }
-    }
-}
-
-impl From<LastWrite> for (u64, u64, Position) {
-    fn from(LastWrite { seq, digest, position }: LastWrite) -> Self {
-        (seq, digest, position)
-    }
-}
-
-/// Those of the producers whose latest write had one.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Checkpoints {
-    texts: BTreeMap<ProducerKey, String>,
-    bytes: u64,
-}
-
-impl Checkpoints {
-    fn set(&mut self, producer: ProducerKey, checkpoint: Option<String>) {
-        let size = |text: &Option<String>| text.as_ref().map_or(0, |text| PRODUCER_BYTES + text.len() as u64);
-        self.bytes += size(&checkpoint);
-        self.bytes -= size(&self.texts.remove(&producer));
-        self.texts.extend(checkpoint.map(|text| (producer, text)));
+impl NetChange {
+    fn note(&mut self, relation: usize, sign: Sign, row: Row<'_>) {
+        let Some(Arrival { salt, .. }) = self.arrival else { return };
+        let hash = Sha256::new_with_prefix([salt, relation as u64].map(u64::to_le_bytes).as_flattened());
+        let hash = u64::from_le_bytes(
+            *hash.chain_update(row.as_bytes()).finalize().first_chunk().expect("a digest is longer"),
+        );
+        self.sum = if sign == Sign::Insert { self.sum.wrapping_add(hash) } else { self.sum.wrapping_sub(hash) };
     }
 }
 
@@ -176,51 +155,24 @@ impl Source {
         let end = Position(head.position.0 + batch.count as u64);
         let is_behind = self.holders.keep_out(&batch.header);
         let was_held = !self.holders.names.is_empty();
-        if let Some(idempotency_key) = &batch.header.idempotency_key {
-            let producer = xxh3_128(idempotency_key.producer.as_bytes());
-            let seq = idempotency_key.seq.saturating_add(batch.count as u64 - 1);
-            let write = LastWrite { seq, digest: digest(&batch, entry, batch.catalog.is_some()), position: end };
-            let may_reuse_seq = batch.is_release && self.holders.names.contains(&idempotency_key.producer);
-            let is_used = |last: &&LastWrite| idempotency_key.seq <= last.seq && !may_reuse_seq;
-            if let Some(last) = self.producers.get(&producer).filter(is_used) {
-                let last = self.pipelines.earlier(producer).iter().find(|it| it.seq == write.seq).unwrap_or(last);
-                // The first attempt may be from before format 11.
-                let is_retry = write.seq == last.seq
-                    && (write.digest == last.digest || digest(&batch, entry, false) == last.digest);
-                self.has_heartbeats |= is_retry && batch.is_heartbeat;
-                return Ok(if is_retry {
-                    Reply::Written(last.position, self.marks.of(last.position))
-                } else {
-                    Reply::Conflict
-                });
+        let next = match self.next_write(&batch, entry, end) {
+            Ok(next) => next,
+            Err(reply) => {
+                self.has_heartbeats |= matches!(reply, Reply::Written(..)) && batch.is_heartbeat;
+                return Ok(reply);
             }
-            let skips = idempotency_key.skips_after(self.producers.get(&producer).map(|last| last.seq));
-            // Its predecessor had its turn, but was refused, and may come again.
-            if skips && batch.pipelined.is_some_and(|place| place.unanswered > 0) {
-                return Ok(Reply::Overloaded(Overload::OutOfTurn));
-            }
-            if batch.is_consecutive && skips || !self.pipelines.admit(producer, batch.pipelined, !skips) {
-                return Ok(Reply::Conflict);
-            }
-            if let Some(refusal) = self.refusal(&batch, entry, *head)? {
-                return Ok(refusal);
-            }
-            if let Some(oldest) =
-                batch.tenant.as_ref().and_then(|it| self.tenant_producers.on_write(&it.name, producer))
-            {
-                self.producers.swap_remove(&oldest);
-                self.pipelines.on_write(oldest, None, None);
-                self.checkpoints.set(oldest, None);
-            }
-            let previous = self.producers.insert(producer, write);
-            self.pipelines.on_write(producer, batch.pipelined, previous);
-            self.checkpoints.set(producer, batch.header.checkpoint.clone());
-            self.holders.on_write(&idempotency_key.producer, batch.header.continued);
+        };
+        if let Some(refusal) = self.refusal(&batch, entry, *head)? {
+            return Ok(refusal);
+        }
+        if let Some(Err(refusal)) = next.map(|next| self.note_write(&batch, next)) {
+            return Ok(Reply::ProducerRefused(refusal));
+        }
+        if let Some(key) = batch.header.idempotency_key.as_ref().filter(|_| batch.may_hold()) {
+            self.holders.on_write(&key.producer, batch.header.continued);
             if batch.header.continued && !was_held {
                 self.holders.rows_before = Arc::new(self.rows_by_relation());
             }
-        } else if let Some(refusal) = self.refusal(&batch, entry, *head)? {
-            return Ok(refusal);
         }
         self.has_heartbeats |= batch.is_heartbeat;
         self.holders.bytes_behind += if is_behind { entry.len() as u64 } else { 0 };
@@ -241,6 +193,8 @@ impl Source {
     }
 
     fn declare(&mut self, table: RelationTable) -> Reply {
+        // A row is abridged by its relation's key and defaults.
+        self.misses = Misses::default();
         // One that was emptied before format 10 may have another key than its index is to have.
         self.heap.forget_empty_tables();
         match relations::extend(&self.table, &self.rows_by_relation().into_keys().collect(), table) {
@@ -256,7 +210,10 @@ impl Source {
             && let Ok(batch) = Preamble::decode(entry)
         {
             batch.for_each_change(entry, |_, Change { relation, row, .. }| {
-                self.heap.announce((relation, batch.keys.get(&relation)), row)
+                let table = (relation, batch.keys.get(&relation));
+                if !self.misses.knows(table, row) {
+                    self.heap.announce(table, row)
+                }
             });
         }
     }
@@ -274,17 +231,18 @@ impl Source {
         for (number, (note, lists)) in batch.transactions(entry).enumerate() {
             let (before, count, digest) = (head, effects.count, self.heap.digest());
             head = Head { position: Position(head.position.0 + 1), mark, ..head };
+            let mut net = NetChange { arrival: batch.arrival, sum: 0 };
             if may_stop {
                 effects.mark_stable(before.ordinal());
                 effects.in_memory.begin_entry(head.ordinal());
             }
             while let Some((_, cleared)) = clears.next_if(|&&(by, _)| by == number) {
-                self.clear(cleared, effects)?;
+                self.clear(cleared, effects, &mut net)?;
             }
-            self.apply_lists(batch, lists, effects)?;
+            self.apply_lists(batch, lists, effects, &mut net)?;
             let is_change = effects.count > count;
             // Entries before format 11 name no catalog, and their snapshots count a row that is taken out and put back.
-            let is_net_change = is_change && (batch.catalog.is_none() || self.heap.digest() != digest);
+            let is_net_change = is_change && (batch.catalog.is_none() || self.heap.digest() != digest || net.sum != 0);
             self.unchanged = if is_net_change || mark == Mark::NONE { 0 } else { self.unchanged + 1 };
             // All of a batch that ends a hold is the last part of its transaction, unless the batch itself says otherwise.
             let is_by_source = batch.are_changes_alone && if was_held { number + 1 == batch.count } else { is_change };
@@ -297,34 +255,55 @@ impl Source {
         Ok(())
     }
 
-    fn apply_lists(&mut self, batch: &Preamble, lists: Lists<'_>, effects: &mut Effects) -> io::Result<()> {
+    fn apply_lists(
+        &mut self,
+        batch: &Preamble,
+        lists: Lists<'_>,
+        effects: &mut Effects,
+        net: &mut NetChange,
+    ) -> io::Result<()> {
         let (mut outcome, mut last) = (Ok(()), None);
         lists.for_each_change(|Change { relation, sign, row }| {
             if outcome.is_err() {
                 return;
             }
             last.take_if(|(known, _)| *known != relation);
-            let with_defaults = || self.table.get(relation).filter(|it| !it.defaults.is_empty());
-            let (_, arity) = last.get_or_insert_with(|| (relation, with_defaults().map(Declaration::arity)));
-            let table = (relation, batch.keys.get(&relation));
+            let (_, arity) = last.get_or_insert_with(|| (relation, self.arity_with_defaults(relation)));
+            let (table, arity) = ((relation, batch.keys.get(&relation)), arity.as_ref());
+            if sign == Sign::Insert {
+                self.misses.forget(table, row);
+            } else if self.misses.has(table, arity, row) {
+                return;
+            }
             let changed = |sign, row: Row<'_>| {
                 self.facts.note(sign, row);
+                net.note(relation, sign, row);
                 effects.push(relation, sign, row);
             };
-            outcome = match arity {
-                Some(arity) => {
-                    self.heap.change_if(table, sign, arity.trim(row), |old| arity.matches(row, old), changed)
-                }
-                None => self.heap.change(table, sign, row, changed),
+            let missed = Cell::new(None);
+            let goes = |old: Row<'_>| {
+                let goes = matches(arity, row, old);
+                missed.set((!goes).then(|| Misses::abridged(arity, old)).flatten());
+                goes
             };
+            outcome = self.heap.change_if(table, sign, arity.map_or(row, |it| it.trim(row)), goes, changed);
+            if let Some(abridged) = missed.take() {
+                self.misses.keep(table, row, abridged);
+            }
             effects.spill_if_entry_is_large();
         });
         outcome
     }
 
-    fn clear(&mut self, scope: &Scope, effects: &mut Effects) -> io::Result<()> {
+    /// That of a relation, if it has defaults.
+    pub(super) fn arity_with_defaults(&self, relation: usize) -> Option<Arity> {
+        self.table.get(relation).filter(|it| !it.defaults.is_empty()).map(Declaration::arity)
+    }
+
+    fn clear(&mut self, scope: &Scope, effects: &mut Effects, net: &mut NetChange) -> io::Result<()> {
         self.heap.clear_scope(scope, |row| {
             self.facts.note(Sign::Delete, row);
+            net.note(scope.relation, Sign::Delete, row);
             effects.push(scope.relation, Sign::Delete, row);
             effects.spill_if_large();
         })
@@ -343,17 +322,11 @@ impl Source {
             fence: self.fence,
             has_heartbeats: self.has_heartbeats,
             tenant_producers: self.tenant_producers.clone(),
+            rooms: self.rooms.clone(),
+            owned_from: self.owned_from,
             facts: Facts::default(),
+            misses: Misses::default(),
         }
-    }
-
-    pub(crate) fn latest_write(&self, producer: &str) -> Option<LatestWrite> {
-        let (continued, producer) = (self.holders.names.contains(producer), xxh3_128(producer.as_bytes()));
-        let &LastWrite { seq, position, .. } = self.producers.get(&producer)?;
-        let checkpoint = self.checkpoints.texts.get(&producer).cloned();
-        let describe = |write: &LastWrite| (write.seq, write.position, self.marks.of(write.position));
-        let earlier = self.pipelines.earlier(producer).iter().map(describe).collect();
-        Some(LatestWrite { seq, position, mark: self.marks.of(position), earlier, checkpoint, continued })
     }
 
     /// The mark under which a position was written.
@@ -405,16 +378,16 @@ impl Source {
 
 #[cfg(test)]
 mod tests {
-    use cutwater_protocol::log::{
-        IdempotencyKey, Transaction,
-        batch::{Batch, BatchBuilder, ByTenant},
-    };
+    use cutwater_protocol::log::batch::BatchBuilder;
     use cutwater_rows::Value;
     use cutwater_runtime::simulated::SimulatedDisk;
-    use cutwater_topology::{Definition, Network};
+    use cutwater_topology::{Definition, Network, Publisher, SourceId};
 
     use super::*;
-    use crate::{machine::Taken, storage::LogFiles};
+    use crate::{
+        machine::{State, Taken},
+        storage::LogFiles,
+    };
 
     #[test]
     fn a_delete_finds_a_row_whether_or_not_either_spells_its_default_out() {
@@ -456,7 +429,7 @@ mod tests {
                 (BatchBuilder::default(), list.split_at((sign == Sign::Delete).into()));
             batch.declare_key(0, &[0]);
             batch.push_transaction(deletes, inserts);
-            effects = Effects::new(files.clone(), 0);
+            effects = Effects::new(files.clone(), &State::new(Publisher::Source(SourceId(0))));
             effects.in_memory.begin_entry(1);
             source.apply(&batch.finish(Header::default()).into_parts().1, &mut head, &mut effects).unwrap();
         }
@@ -469,36 +442,5 @@ mod tests {
             growth += piece.iter().map(|(_, changes)| changes.growth()).sum::<i64>();
         }
         assert_eq!(growth, -50);
-    }
-
-    #[test]
-    fn a_tenant_makes_the_source_forget_only_its_own_producer_that_has_been_silent_for_longest() {
-        let (mut source, mut head) = (Source::default(), Head::default());
-        let mut write = |tenant: &str, producer: u64, seq| {
-            let idempotency_key = Some(IdempotencyKey { producer: producer.to_string(), seq });
-            let batch = Batch::from(Transaction { idempotency_key, ..Default::default() });
-            let batch = batch.by_tenant(ByTenant { name: tenant.into(), facts: 0 }, |name| format!("{tenant}/{name}"));
-            source.apply(&batch.into_parts().1, &mut head, &mut Effects::default()).unwrap()
-        };
-        write("other", 0, 1);
-        for producer in 1..5000 {
-            write("busy", producer, 1);
-            write("busy", 0, producer);
-        }
-        let is_known = |name| source.latest_write(name).is_some();
-        assert_eq!(["other/0", "busy/0", "busy/1", "busy/4999"].map(is_known), [true, true, false, true]);
-        assert_eq!(source.producers.len(), 1 + 1024);
-    }
-
-    #[test]
-    fn a_retry_is_known_after_any_number_of_other_producers() {
-        let (mut source, mut head) = (Source::default(), Head::default());
-        let mut write = |producer: u64| {
-            let idempotency_key = Some(IdempotencyKey { producer: producer.to_string(), seq: 1 });
-            let (_, entry) = Batch::from(Transaction { idempotency_key, ..Default::default() }).into_parts();
-            source.apply(&entry, &mut head, &mut Effects::default()).unwrap()
-        };
-        (1..=300_000).for_each(|producer| drop(write(producer)));
-        assert_eq!(write(1), Reply::Written(Position(1), Mark::NONE));
     }
 }

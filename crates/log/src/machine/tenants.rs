@@ -1,29 +1,28 @@
-//! What a source keeps of the tenants that write to it themselves, so that none can make it grow without bound.
+//! The facts of the tenants that write to a source themselves, so that none can make it grow without bound.
 //!
 //! The quota `facts` is judged as a batch is applied, by its exact net effect. So every replica and every replay decides alike, and
 //! writes that are in flight together cannot pass it between them.
+//!
+//! A batch near the quota is tried on a copy of the rows that it takes away. That ends once those outweigh its inserts, so a
+//! trial costs no more than the batch itself could have added.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io,
-};
+use std::{collections::BTreeSet, io, ops::ControlFlow};
 
 use cutwater_protocol::log::{
     PAGE_BYTES, Scope,
     batch::{ByTenant, Change, Preamble},
 };
 use cutwater_rows::{Row, Sign};
-use cutwater_topology::Declaration;
-use foldhash::HashMap;
-use serde::{Deserialize, Serialize};
+use foldhash::{HashMap, HashSet};
 
-use super::{Effects, Head, Source, source::ProducerKey};
+use super::{
+    Effects, Head, Source,
+    misses::{Misses, id_of, matches},
+};
 use crate::heap::Heap;
 
 /// A row counts as one fact for each so many bytes that it has begun.
 const FACT_BYTES: usize = 1 << 10;
-/// With a further producer, a tenant's that has been silent for longest is forgotten.
-const MAX_PRODUCERS: usize = 1024;
 
 /// The facts of the tenants that have written since the rows were loaded, by the encoding of their names. It is a cache.
 #[derive(Default)]
@@ -46,24 +45,6 @@ impl Facts {
     }
 }
 
-/// The producers of each tenant.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct TenantProducers(BTreeMap<String, Vec<ProducerKey>>);
-
-impl TenantProducers {
-    pub(super) fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// A producer has written. Gives the one that is to be forgotten for that, if any.
-    pub(super) fn on_write(&mut self, tenant: &str, producer: ProducerKey) -> Option<ProducerKey> {
-        let own = self.0.entry(tenant.to_owned()).or_default();
-        own.retain(|&other| other != producer);
-        own.push(producer);
-        (own.len() > MAX_PRODUCERS).then(|| own.remove(0))
-    }
-}
-
 impl Source {
     /// Whether a tenant's batch would leave it with more facts than its quota, and than it has.
     pub(super) fn exceeds_quota(&mut self, tenant: &ByTenant, batch: &Preamble, entry: &[u8]) -> io::Result<bool> {
@@ -78,37 +59,66 @@ impl Source {
         if inserted == 0 || now + inserted <= tenant.facts {
             return Ok(false);
         }
-        let mut trial =
-            Source { heap: self.touched_rows(batch, entry)?, table: self.table.clone(), ..Source::default() };
+        let Some(heap) = self.displaced_rows(batch, entry, inserted)? else { return Ok(false) };
+        let mut trial = Source { heap, table: self.table.clone(), ..Source::default() };
         let before = count(&mut trial.heap, &name)?;
         trial.apply_transactions(batch, entry, (Head::default(), false), &mut Effects::default())?;
         let after = count(&mut trial.heap, &name)?;
         Ok(after > before && now + after - before > tenant.facts)
     }
 
-    /// A copy of the rows that a batch may delete or find in place.
-    fn touched_rows(&mut self, batch: &Preamble, entry: &[u8]) -> io::Result<Heap> {
-        let (mut copy, mut outcome) = (Heap::default(), Ok(()));
-        let table = |relation| (relation, batch.keys.get(&relation));
+    /// A copy of the rows that a batch clears, deletes or inserts over, unless they come to `enough` facts.
+    fn displaced_rows(&mut self, batch: &Preamble, entry: &[u8], enough: u64) -> io::Result<Option<Heap>> {
+        let mut copy = Displaced { batch, heap: Heap::default(), keys: HashSet::default(), room: enough };
         for (relation, prefix) in
             BTreeSet::from_iter(batch.clears.iter().map(|(_, it)| (it.relation, it.prefix.clone())))
         {
-            each_row(&mut self.heap, Scope { relation, prefix }, |row| {
-                copy.change(table(relation), Sign::Insert, row, |_, _| {})
-            })?;
+            if each_row(&mut self.heap, Scope { relation, prefix }, |row| copy.add(relation, row))?.is_break() {
+                return Ok(None);
+            }
         }
-        let arities = Vec::from_iter(self.table.relations.iter().map(|it| it.as_ref().map(Declaration::arity)));
-        batch.for_each_change(entry, |_, Change { relation, row, .. }| {
-            let row = arities.get(relation).and_then(Option::as_ref).map_or(row, |arity| arity.trim(row));
-            let mut copy_it = || match self.heap.find(table(relation), row)? {
-                Some(found) => copy.change(table(relation), Sign::Insert, Row::from_bytes(&found), |_, _| {}),
-                None => Ok(()),
-            };
-            if outcome.is_ok() {
-                outcome = copy_it();
+        let arities = Vec::from_iter((0..self.table.relations.len()).map(|it| self.arity_with_defaults(it)));
+        let mut look_up = |Change { relation, sign, row }: Change<'_>| {
+            let (table, arity) =
+                ((relation, batch.keys.get(&relation)), arities.get(relation).and_then(Option::as_ref));
+            let is_copied = id_of(table, row).is_some_and(|id| copy.keys.contains(&id));
+            if is_copied || sign == Sign::Delete && self.misses.has(table, arity, row) {
+                return Ok(ControlFlow::Continue(()));
+            }
+            let found = self.heap.find(table, arity.map_or(row, |it| it.trim(row)))?;
+            match found.as_deref().map(Row::from_bytes) {
+                Some(old) if sign == Sign::Insert || matches(arity, row, old) => return copy.add(relation, old),
+                Some(old) => Misses::abridged(arity, old).into_iter().for_each(|it| self.misses.keep(table, row, it)),
+                None => {}
+            }
+            Ok(ControlFlow::Continue(()))
+        };
+        let mut outcome = Ok(ControlFlow::Continue(()));
+        batch.for_each_change(entry, |_, change| {
+            if let Ok(ControlFlow::Continue(())) = outcome {
+                outcome = look_up(change);
             }
         });
-        outcome.map(|()| copy)
+        Ok(outcome?.is_continue().then_some(copy.heap))
+    }
+}
+
+struct Displaced<'a> {
+    batch: &'a Preamble,
+    heap: Heap,
+    /// Those of its rows that have one.
+    keys: HashSet<(usize, Vec<u8>)>,
+    /// How many more facts are enough.
+    room: u64,
+}
+
+impl Displaced<'_> {
+    /// Breaks once it has enough.
+    fn add(&mut self, relation: usize, row: Row<'_>) -> io::Result<ControlFlow<()>> {
+        let table = (relation, self.batch.keys.get(&relation));
+        self.keys.extend(id_of(table, row));
+        self.heap.change(table, Sign::Insert, row, |_, _| self.room = self.room.saturating_sub(facts_in(row)))?;
+        Ok(if self.room == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     }
 }
 
@@ -116,18 +126,29 @@ impl Source {
 fn count(heap: &mut Heap, name: &[u8]) -> io::Result<u64> {
     let mut facts = 0;
     for relation in BTreeSet::from_iter(heap.rows_by_relation().map(|(relation, _)| relation)) {
-        each_row(heap, Scope { relation, prefix: name.to_vec().into() }, |row| {
+        _ = each_row(heap, Scope { relation, prefix: name.to_vec().into() }, |row| {
             facts += facts_in(row);
-            Ok(())
+            Ok(ControlFlow::Continue(()))
         })?;
     }
     Ok(facts)
 }
 
-fn each_row(heap: &mut Heap, scope: Scope, mut visit: impl FnMut(Row<'_>) -> io::Result<()>) -> io::Result<()> {
+fn each_row(
+    heap: &mut Heap,
+    scope: Scope,
+    mut visit: impl FnMut(Row<'_>) -> io::Result<ControlFlow<()>>,
+) -> io::Result<ControlFlow<()>> {
     let mut selection = heap.select(scope)?;
     while !selection.is_done() {
-        selection.next_page(PAGE_BYTES)?.iter().try_for_each(|(_, row)| visit(row))?;
+        for (_, row) in selection.next_page(PAGE_BYTES)?.iter() {
+            if visit(row)?.is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
     }
-    Ok(())
+    Ok(ControlFlow::Continue(()))
 }
+
+#[cfg(test)]
+mod tests;

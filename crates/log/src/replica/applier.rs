@@ -78,7 +78,7 @@ pub(super) struct Outcome {
 
 impl Applier {
     pub(super) fn new(state: State, files: LogFiles) -> Self {
-        Applier { published: state.head, effects: Effects::new(files, state.head.ordinal()), unfinished: None, state }
+        Applier { published: state.head, effects: Effects::new(files, &state), unfinished: None, state }
     }
 
     /// Executes a task, and does what may wait for the disk. It compresses its deltas and some blocks, which all logs would

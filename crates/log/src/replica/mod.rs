@@ -649,9 +649,9 @@ impl Replica {
                 (Request::Read { from, limit, bytes, .. }, Some(StateMachine::Source(source))) => {
                     self.positions.read((self.group.store(), source, self.boundaries.as_ref()), from, limit, bytes)?
                 }
-                (Request::LatestWrite { producer, .. }, Some(StateMachine::Source(source))) => {
-                    Reply::LatestWrite(source.latest_write(&producer))
-                }
+                (Request::LatestWrite { tenant, producer, .. }, Some(StateMachine::Source(source))) => source
+                    .latest_write(tenant.as_deref(), &producer)
+                    .map_or_else(Reply::ProducerRefused, Reply::LatestWrite),
                 (Request::Reach { mark, .. }, Some(StateMachine::Source(source))) => {
                     Reply::Reach(source.reach(mark, self.head().position))
                 }

@@ -97,7 +97,8 @@ impl Replica {
         let (Some(key), Some(StateMachine::Source(source))) = (&batch.header().idempotency_key, self.machine()) else {
             return false;
         };
-        source.latest_write(&key.producer).is_some_and(|latest| latest.has_used(key.seq.saturating_add(number as u64)))
+        let latest = source.latest_write(batch.tenant_name(), &key.producer).ok().flatten();
+        latest.is_some_and(|latest| latest.has_used(key.seq.saturating_add(number as u64)))
     }
 
     /// How far the log can be cut, for a sequencer that may know nothing of it.

@@ -14,6 +14,7 @@ const REMEMBERED: Duration = Duration::from_secs(5);
 
 /// A write's place in its pipeline.
 pub(super) struct Turn {
+    tenant: Option<String>,
     producer: String,
     pipeline: u64,
     /// The `seq` that must be ahead of it in the log, unless that is known to be.
@@ -26,6 +27,7 @@ impl Turn {
     pub(super) fn of(batch: &Batch) -> Option<Turn> {
         let (place, key) = batch.pipelined().zip(batch.header().idempotency_key.as_ref())?;
         Some(Turn {
+            tenant: batch.tenant_name().map(str::to_owned),
             producer: key.producer.clone(),
             pipeline: place.id,
             awaited: key.seq.checked_sub(1).filter(|_| place.unanswered > 0),
@@ -36,7 +38,9 @@ impl Turn {
     /// Looks for its predecessor among what has been applied. That may have come under another leader.
     pub(super) fn review(&mut self, machine: &StateMachine) {
         if let StateMachine::Source(source) = machine {
-            self.awaited.take_if(|seq| source.latest_write(&self.producer).is_some_and(|latest| latest.seq >= *seq));
+            // One that is forgotten has nothing to wait for but its refusal.
+            let latest = || source.latest_write(self.tenant.as_deref(), &self.producer);
+            self.awaited.take_if(|seq| latest().map_or(true, |latest| latest.is_some_and(|it| it.seq >= *seq)));
         }
     }
 }

@@ -132,7 +132,9 @@ fn a_consecutive_batch_is_applied_only_directly_after_its_producers_latest() {
 #[test]
 fn a_checkpoint_is_kept_until_its_producers_next_write() {
     let mut cluster = Cluster::keeping(2 * SECOND);
-    let latest = |cluster: &mut Cluster| cluster.ask(Request::LatestWrite { source: SOURCE, producer: "p".into() });
+    let latest = |cluster: &mut Cluster| {
+        cluster.ask(Request::LatestWrite { source: SOURCE, tenant: None, producer: "p".into() })
+    };
     let left_off = |seq, position, checkpoint: Option<&str>| {
         let checkpoint = checkpoint.map(String::from);
         Reply::LatestWrite(Some(LatestWrite {

@@ -65,7 +65,7 @@ fn a_source_is_held_until_every_producer_has_ended_its_transaction() {
         checkpoint: None,
         continued: true,
     };
-    let request = Request::LatestWrite { source: SOURCE, producer: "b".into() };
+    let request = Request::LatestWrite { source: SOURCE, tenant: None, producer: "b".into() };
     assert_eq!(cluster.ask(request), Reply::LatestWrite(Some(latest)));
 
     write(&mut cluster, "b", 2, false, 0);

@@ -86,6 +86,15 @@ pub struct ByTenant {
     pub facts: u64,
 }
 
+/// What a gateway adds to a tenant's write, which its tenant cannot choose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arrival {
+    /// The gateway's clock, in milliseconds since 1970.
+    pub time: u64,
+    /// A random key for hashes of its rows.
+    pub salt: u64,
+}
+
 /// A member of a [`Preamble`], as it is stored. New ones go at the end.
 #[derive(Serialize, Deserialize)]
 enum Attribute {
@@ -117,6 +126,10 @@ enum Attribute {
     ScopedClears(Vec<(usize, Scope)>),
     /// From format 12 on.
     Tenant(ByTenant),
+    /// From format 13 on.
+    Owned,
+    /// From format 13 on.
+    Arrival(Arrival),
 }
 
 /// Whether an entry of a source's log may read many rows, as to clear a relation.
@@ -155,11 +168,25 @@ pub struct Preamble {
     pub catalog: Option<CatalogStamp>,
     /// It applies only within this tenant's quota. This is not read back, and a retry may have another quota.
     pub tenant: Option<ByTenant>,
+    /// Whether its producer belongs to its tenant, or else to the source, whatever its name. This is not read back.
+    pub is_owned: bool,
+    /// That of a tenant's write. This is not read back, and a retry has another.
+    pub arrival: Option<Arrival>,
     /// Where the ends are. The transactions follow them.
     ends: Range<usize>,
 }
 
 impl Preamble {
+    /// The tenant whose write it is, if any.
+    pub fn tenant_name(&self) -> Option<&str> {
+        self.tenant.as_ref().map(|tenant| &*tenant.name)
+    }
+
+    /// Whether its producer may be one that holds the source. A tenant's is another, even under the same name.
+    pub fn may_hold(&self) -> bool {
+        !self.is_owned || self.tenant.is_none()
+    }
+
     /// Reads the front of an entry, of which `bytes` must have all that comes before the ends.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Preamble> {
         let (preamble, count, ends_bytes, rest) = if let [TAG | CLEARING_TAG, rest @ ..] = bytes {
@@ -194,6 +221,8 @@ impl Preamble {
                 Attribute::Heartbeat => preamble.is_heartbeat = true,
                 Attribute::Catalog(stamp) => preamble.catalog = Some(stamp),
                 Attribute::Tenant(tenant) => preamble.tenant = Some(tenant),
+                Attribute::Owned => preamble.is_owned = true,
+                Attribute::Arrival(arrival) => preamble.arrival = Some(arrival),
                 Attribute::Notes => preamble.has_notes = true,
                 Attribute::ChangesAlone => preamble.are_changes_alone = true,
                 Attribute::IfPosition(position) => preamble.if_position = Some(position),
@@ -228,6 +257,8 @@ impl Preamble {
             self.catalog.map(Attribute::Catalog),
             (!scoped.is_empty()).then_some(Attribute::ScopedClears(scoped)),
             self.tenant.map(Attribute::Tenant),
+            self.is_owned.then_some(Attribute::Owned),
+            self.arrival.map(Attribute::Arrival),
         ];
         put(&mut front, &(Vec::from_iter(attributes.into_iter().flatten()), count));
         front
@@ -333,6 +364,11 @@ impl Batch {
         self.preamble.catalog
     }
 
+    /// See [`Preamble::tenant_name`].
+    pub fn tenant_name(&self) -> Option<&str> {
+        self.preamble.tenant_name()
+    }
+
     /// What is said of it as a whole.
     pub fn header(&self) -> &Header {
         &self.preamble.header
@@ -427,8 +463,8 @@ impl Batch {
     }
 
     /// The same batch as a tenant's own, under the name that its producer has in the log.
-    pub fn by_tenant(self, tenant: ByTenant, producer: impl FnOnce(&str) -> String) -> Batch {
-        let mut preamble = Preamble { tenant: Some(tenant), ..self.preamble.clone() };
+    pub fn by_tenant(self, tenant: ByTenant, arrival: Option<Arrival>, producer: impl FnOnce(&str) -> String) -> Batch {
+        let mut preamble = Preamble { tenant: Some(tenant), arrival, ..self.preamble.clone() };
         if let Some(key) = &mut preamble.header.idempotency_key {
             key.producer = producer(&key.producer);
         }
@@ -521,6 +557,8 @@ pub struct BatchBuilder {
     pub is_heartbeat: bool,
     /// See [`Preamble::catalog`].
     pub catalog: Option<CatalogStamp>,
+    /// See [`Preamble::is_owned`].
+    pub is_owned: bool,
     /// That of the open transaction.
     pub note: Note,
     /// The lists of the open transaction, in the order in which they came, and their rows end to end.
@@ -643,6 +681,7 @@ impl BatchBuilder {
             self.insert_notes();
         }
         let preamble = Preamble {
+            is_owned: self.is_owned && header.idempotency_key.is_some(),
             header,
             count: self.count(),
             clears: self.clears.into(),

@@ -40,7 +40,7 @@ pub const PAGE_BYTES: usize = cutwater_runtime::kib(256);
 /// A request to the leader of one log. A tenant is a name, or `Shard::OPERATOR`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    /// Appends to a source: [`Reply::Written`], [`Reply::Conflict`], [`Reply::Changed`], [`Reply::TimedOut`] or [`Reply::QuotaExceeded`].
+    /// Appends to a source: [`Reply::Written`], [`Reply::Conflict`], [`Reply::Changed`], [`Reply::TimedOut`], [`Reply::QuotaExceeded`] or [`Reply::ProducerRefused`].
     Write {
         /// The source.
         source: SourceId,
@@ -95,10 +95,12 @@ pub enum Request {
     Status,
     /// Asks for the latest cut, which is no earlier than any that anyone had heard of before: [`Reply::Tip`].
     Tip,
-    /// Asks for a producer's latest write, with every write that was answered before: [`Reply::LatestWrite`].
+    /// Asks for a producer's latest write, with every write that was answered before: [`Reply::LatestWrite`] or [`Reply::ProducerRefused`].
     LatestWrite {
         /// The source.
         source: SourceId,
+        /// The tenant whose producer it is, unless it is the source's own.
+        tenant: Option<String>,
         /// The producer's name.
         producer: String,
     },
@@ -333,6 +335,8 @@ pub enum Reply {
     HasParameters(String),
     /// A page of a source's rows.
     Rows(RowsPage),
+    /// Nothing was written, for the sake of a tenant's producer.
+    ProducerRefused(ProducerRefusal),
 }
 
 /// The first bytes of an answer.

@@ -47,6 +47,17 @@ impl IdempotencyKey {
     }
 }
 
+/// Why a source does not serve a tenant's producer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ProducerRefusal {
+    /// It is temporary, and may have written and been forgotten. Nothing is ever written under its name again.
+    Forgotten,
+    /// The tenant's producers that are kept for ever have filled their room.
+    TooMany,
+    /// The temporary ones have, and none has been silent for long enough.
+    TooFast,
+}
+
 /// Where a producer left off.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LatestWrite {

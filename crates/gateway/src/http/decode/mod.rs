@@ -75,7 +75,7 @@ pub(crate) fn parse(
     let refuse = |error: &dyn fmt::Display| Refusal::new(ErrorCode::BadBody, error.to_string());
     let mut json = serde_json::Deserializer::from_str(std::str::from_utf8(body).map_err(|error| refuse(&error))?);
     let mut output = Output { source, batch: BatchBuilder::default(), row: Vec::new(), scope_bytes: 0 };
-    output.batch.catalog = stamp;
+    (output.batch.catalog, output.batch.is_owned) = (stamp, true);
     let write = Seed(Body { network, body_kind, output }).deserialize(&mut json);
     let write = write.and_then(|write| json.end().map(|()| write)).map_err(|error| refuse(&error))?;
     if body.len() > network.limits.row_bytes {

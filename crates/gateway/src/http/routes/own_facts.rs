@@ -3,10 +3,12 @@
 //! The network's check has made sure that each relation has the tenant first, and in its key. So a row's first value says whose row it
 //! changes. The log checks none of this, and takes a write only by a catalog under which the source is still open to tenants.
 
+use std::time::UNIX_EPOCH;
+
 use cutwater_api::{ErrorCode, Subject};
 use cutwater_protocol::log::{
     Scope,
-    batch::{Batch, ByTenant},
+    batch::{Arrival, Batch, ByTenant},
 };
 use cutwater_rows::Row;
 use cutwater_topology::{Network, SourceId};
@@ -81,7 +83,9 @@ pub(super) fn own_batch(network: &Network, source: SourceId, tenant: &str, batch
         return Err(forbidden("a tenant may write only the rows that have its own name in their first column"));
     }
     let by_tenant = ByTenant { name: tenant.to_owned(), facts: network.quotas.of(tenant).facts };
-    Ok(batch.by_tenant(by_tenant, |producer| producer_of(&Subject::Tenant(tenant.into()), producer)))
+    let time = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let arrival = Arrival { time, salt: getrandom::u64().expect("the system gives random numbers") };
+    Ok(batch.by_tenant(by_tenant, Some(arrival), |producer| producer_of(&Subject::Tenant(tenant.into()), producer)))
 }
 
 /// How many requests a tenant's batch counts as, beyond its bytes.

@@ -252,7 +252,8 @@ fn parse(
 /// Whether a write's producer has used its `seq`. The log then only says whether it is a retry, and never applies it.
 async fn has_used_seq(app: &AppState, source: SourceId, batch: &Batch) -> Result<bool, Refusal> {
     let Some(key) = &batch.header().idempotency_key else { return Ok(false) };
-    match app.role.call(Request::LatestWrite { source, producer: key.producer.clone() }).await {
+    let (tenant, producer) = (batch.tenant_name().map(str::to_owned), key.producer.clone());
+    match app.role.call(Request::LatestWrite { source, tenant, producer }).await {
         Reply::LatestWrite(latest) => Ok(latest.is_some_and(|latest| latest.has_used(key.seq))),
         other => Err(other.into_refusal()),
     }
@@ -276,7 +277,7 @@ async fn check_producer_is_named(app: &AppState, source: SourceId, batch: &Batch
     if batch.header().idempotency_key.as_ref().is_none_or(|key| !key.producer.is_empty()) {
         return Ok(());
     }
-    match app.role.call(Request::LatestWrite { source, producer: String::new() }).await {
+    match app.role.call(Request::LatestWrite { source, tenant: None, producer: String::new() }).await {
         Reply::LatestWrite(Some(_)) => Ok(()),
         Reply::LatestWrite(None) => Err(Refusal::new(ErrorCode::BadBody, "a producer's name may not be empty")),
         other => Err(other.into_refusal()),
@@ -301,11 +302,9 @@ pub(super) async fn read_producer(
 ) -> Result<Json<ProducerState>, HttpError> {
     let reader = reader(caller, &name);
     let source = own_source(&app, &reader, &name).await?;
-    match app
-        .role
-        .call(Request::LatestWrite { source, producer: own_facts::producer_of(&reader.subject, &producer) })
-        .await
-    {
+    let tenant = if let Subject::Tenant(name) = &reader.subject { Some(name.to_string()) } else { None };
+    let request = Request::LatestWrite { source, tenant, producer: own_facts::producer_of(&reader.subject, &producer) };
+    match app.role.call(request).await {
         Reply::LatestWrite(Some(LatestWrite { seq, position, mark, earlier, checkpoint, continued })) => {
             let epoch = history::epoch(&app, source).await;
             let history = |position, mark| history::of(&app, epoch, source, position, mark);
