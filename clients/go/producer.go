@@ -7,6 +7,9 @@ package cutwater
 // seq, and keeps it out for good, or finds it there.
 //
 // Each write must directly follow the one before, in the same history. So none lands on a log that has lost some.
+//
+// A made-up name is temporary: a tenant's source may forget it, and then refuses it for good. With no attempt in doubt,
+// the producer goes on under another.
 
 import (
 	"context"
@@ -15,6 +18,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"time"
 )
 
 // Rows are by the name of their relation.
@@ -91,9 +95,13 @@ type write struct {
 func (c *Client) Producer(source, name string) *Producer {
 	producer := &Producer{client: c, source: source, name: name, instance: rand.Text(), isNamed: name != ""}
 	if name == "" {
-		producer.name, producer.latest = "go-"+producer.instance, &LatestWrite{}
+		producer.name, producer.latest = temporaryName(), &LatestWrite{}
 	}
 	return producer
+}
+
+func temporaryName() string {
+	return fmt.Sprintf("go-%s~made~%d", rand.Text(), time.Now().UnixMilli())
 }
 
 // Resume gives the latest write of its name. The next is refused unless it directly follows that one.
@@ -181,6 +189,10 @@ func (p *Producer) deliver(ctx context.Context, w *write) error {
 	}
 	if w.refusal == nil {
 		err := p.post(ctx, w)
+		if Code(err) == "producer_forgotten" && !p.isNamed && !w.inDoubt {
+			p.name, p.latest.Seq = temporaryName(), 0
+			err = p.post(ctx, w)
+		}
 		if err == nil || !w.inDoubt {
 			return err
 		}

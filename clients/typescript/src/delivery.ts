@@ -7,6 +7,9 @@
  *
  * Nothing is written on a log that has lost what was acknowledged, as by a restore. A batch that directly follows that is
  * `consecutive`. Before any other, the producer's latest `seq` is read.
+ *
+ * A made-up name is *temporary*: a tenant's source may forget it, and then refuses it for good. With no attempt in doubt,
+ * the producer goes on under another.
  */
 
 import type { LatestWrite } from "./documents.js";
@@ -23,7 +26,7 @@ export interface Batch {
 
 /** A producer, as its deliveries know it. */
 export interface Writer {
-  readonly name: string;
+  name: string;
   /** A name that its caller chose may have other writers, so its `seq` does not prove what was written. */
   readonly isOnlyWriter: boolean;
   /** The latest `seq` that it has seen written. */
@@ -46,7 +49,6 @@ export type Outcome = number | Refused | InDoubt;
 export class Delivery {
   readonly #gateways: Gateways;
   readonly #source: string;
-  readonly #name: string;
   readonly #writer: Writer;
   readonly batch: Batch;
   /** What the next attempt has. */
@@ -60,14 +62,19 @@ export class Delivery {
   #isPipelined = false;
   /** The answer to an attempt that was made ahead. */
   #firstAnswer: Promise<string> | undefined;
+  /** Whether the producer has taken a new name for it. */
+  #isRenamed = false;
 
   constructor(gateways: Gateways, source: string, writer: Writer, batch: Batch) {
     this.#gateways = gateways;
     this.#source = source;
-    this.#name = writer.name;
     this.#writer = writer;
     this.batch = batch;
     this.#transactions = batch.transactions;
+  }
+
+  get #name(): string {
+    return this.#writer.name;
   }
 
   /** That of its first transaction. */
@@ -93,7 +100,7 @@ export class Delivery {
     try {
       for (;;) {
         const outcomes = await (this.#fence ? this.#fenceOff(...this.#fence) : this.#attemptBatch());
-        if (outcomes.length > 0) return outcomes;
+        if (outcomes.length > 0 && !this.#renameAfter(outcomes[0])) return outcomes;
       }
     } catch (cause) {
       if (!(cause instanceof Refused)) throw cause;
@@ -101,6 +108,16 @@ export class Delivery {
       if (cause.status === 401 || isPassing(cause)) throw new Unavailable(cause.message, { cause });
       return this.#giveUp(`the cluster does not say: ${cause.message}`);
     }
+  }
+
+  /** Takes a new name if the source has forgotten its own, and certainly lacks the batch. */
+  #renameAfter(outcome: Outcome | undefined): boolean {
+    const isForgotten = outcome instanceof Refused && outcome.code === "producer_forgotten";
+    if (!isForgotten || !this.#writer.isOnlyWriter || this.#doubted > 0 || this.#isRenamed) return false;
+    this.#writer.name = temporaryName();
+    this.#writer.written = 0;
+    this.#isRenamed = true;
+    return true;
   }
 
   /** Nothing, if something else is to be tried next. */
@@ -210,7 +227,8 @@ export class Delivery {
     const [first, last] = [batch[0], batch.at(-1)] as [Encoded, Encoded];
     const [{ name, instance }, consecutive] = [this.#writer, isConsecutive || undefined];
     const pipeline = this.#isPipelined && !this.#fence ? { id: this.#writer.pipeline, unanswered } : undefined;
-    const previous = (!this.#writer.isOnlyWriter && this.#writer.history) || undefined;
+    // After a change of name, only this shows a restore.
+    const previous = (!(this.#writer.isOnlyWriter && this.#writer.written > 0) && this.#writer.history) || undefined;
     const members = { producer: name, seq: this.#seq, instance, consecutive, pipeline, previous };
     const key = JSON.stringify(members).slice(1, -1);
     const header = `${key},${first.follows},"checkpoint":${last.checkpoint}`;
@@ -252,6 +270,14 @@ export async function latestWrite(
   const path = `sources/${segment(source)}/producers/${segment(producer)}`;
   const text = await gateways.send({ ...options, method: "GET", path }).catch(ignore("unknown_producer"));
   return text === undefined ? undefined : gateways.sightings.note(JSON.parse(text) as LatestWrite);
+}
+
+export function randomText(): string {
+  return crypto.getRandomValues(new BigUint64Array(2)).join("-");
+}
+
+export function temporaryName(): string {
+  return `typescript-${randomText()}~made~${Date.now()}`;
 }
 
 /** Whether it is of the token or of the moment, and says nothing of the batch. */

@@ -8,7 +8,7 @@
  * twice, so the producer takes no more while the outcome of one is unheard.
  */
 
-import { Delivery, type Outcome, type Writer } from "./delivery.js";
+import { Delivery, type Outcome, randomText, temporaryName, type Writer } from "./delivery.js";
 import { Aborted, InDoubt, Refused, Unavailable, Unresolved } from "./errors.js";
 import { type Gateways, MAX_PAUSE_MS } from "./gateways.js";
 import { unref } from "./health.js";
@@ -63,7 +63,6 @@ interface Waiter<T> {
  * Once a restore has undone some of its writes, all further ones are refused.
  */
 export class Producer {
-  readonly name: string;
   readonly #writer: Writer;
   readonly #gateways: Gateways;
   readonly #source: string;
@@ -100,15 +99,20 @@ export class Producer {
     options: ProducerOptions,
     { seq: written, history } = { seq: 0, history: "" },
   ) {
-    this.name = options.name ?? `typescript-${randomText()}`;
+    const name = options.name ?? temporaryName();
     const isOnlyWriter = options.name === undefined;
     const offset = options.seq ?? (isOnlyWriter ? 0 : undefined);
     const instance = offset === undefined ? randomText() : undefined;
-    this.#writer = { name: this.name, isOnlyWriter, written, history, offset, instance, pipeline: randomText() };
+    this.#writer = { name, isOnlyWriter, written, history, offset, instance, pipeline: randomText() };
     this.#gateways = gateways;
     this.#unfinished = unfinished;
     this.#source = source;
     this.#freeBytes = this.#bufferBytes = options.bufferBytes ?? DEFAULT_BUFFER_BYTES;
+  }
+
+  /** The one that it was given, or else a temporary one. That changes once its source has forgotten it. */
+  get name(): string {
+    return this.#writer.name;
   }
 
   /** That of the latest transaction that it has queued. A name without a `seq` has it from its first write on. */
@@ -366,10 +370,6 @@ function settle(entry: Entry, outcome: number | Error): void {
     if (typeof outcome === "number") waiter.resolve(outcome);
     else waiter.reject(outcome);
   }
-}
-
-function randomText(): string {
-  return crypto.getRandomValues(new BigUint64Array(2)).join("-");
 }
 
 function size(entry: Entry): number {

@@ -6,6 +6,11 @@
 //!
 //! A batch may depend on an earlier write, and is then not written on a log that has lost that, as by a restore. If it
 //! directly follows that write it is `consecutive`, and otherwise the producer's latest `seq` is read first.
+//!
+//! A client's own name is *temporary*: a tenant's source may forget it, and then refuses it for good. With no attempt in doubt,
+//! the batch goes on under another.
+
+use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use cutwater_api::{Changes, EarlierWrite, ErrorCode, Pipelined, ProducerState, StreamError, Written};
@@ -132,6 +137,12 @@ pub(crate) struct Delivery<'a> {
 
 /// How far a [`Delivery`] has come. Another can go on from it.
 pub(crate) struct Progress {
+    /// The client's own name, as the batch goes with it.
+    name: String,
+    /// Whether the client has taken that for this batch.
+    is_renamed: bool,
+    /// The history of the latest write under the name before. Only this shows a restore until one is written under the new name.
+    before_renaming: Option<String>,
     /// That of the first transaction that is not known to be written. `None` if that has its own `producer` or `seq`.
     seq: Option<u64>,
     /// For a transaction with a `producer` and no `seq`: the one after that producer's latest, once that has been read.
@@ -155,6 +166,9 @@ impl Progress {
     pub(crate) fn new(client: &Client, batch: &[&Encoded], after: Option<Acknowledged>) -> Progress {
         let seq = (!batch[0].has_own_idempotency_key()).then(|| client.reserve_seqs(batch.len()));
         Progress {
+            name: client.producer.borrow().clone(),
+            is_renamed: false,
+            before_renaming: None,
             seq,
             next_of_name: None,
             after,
@@ -186,6 +200,9 @@ impl<'a> Delivery<'a> {
                 Some((fence, refusal)) => self.fence_off(fence, refusal).map(Some),
                 None => self.attempt_front(&rest[..self.progress.most.min(rest.len())]),
             };
+            if outcome.as_ref().is_err_and(is_forgotten) && self.rename(rest[0]) {
+                continue;
+            }
             let outcome = outcome.map_err(|error| match error {
                 Error::Unavailable { gateway, reason } if self.progress.trail.in_doubt > 0 => {
                     Error::Unavailable { gateway, reason: format!("{reason}; {}", self.how_to_find_out(rest[0])) }
@@ -201,6 +218,23 @@ impl<'a> Delivery<'a> {
                 return Ok(delivered);
             }
         }
+    }
+
+    /// Has the batch go with a new name in place of one that is forgotten, if that is safe, and says so.
+    fn rename(&mut self, first: &Encoded) -> bool {
+        let Some((old, _)) = self.key(first).filter(|_| !self.progress.is_renamed) else { return false };
+        let (progress, is_first) = (&mut self.progress, self.client.retire_name(&old));
+        if progress.seq.is_none() || progress.trail.in_doubt > 0 {
+            return false;
+        }
+        (progress.name, progress.is_renamed) = (self.client.producer.borrow().clone(), is_first);
+        match progress.after.take_if(|after| after.key.0 == old) {
+            Some(after) if is_first => progress.before_renaming = after.history,
+            // It was sent behind a batch that has since been written under the new name.
+            Some(after) => progress.after = Some(Acknowledged { key: (progress.name.clone(), after.key.1), ..after }),
+            None => {}
+        }
+        true
     }
 
     /// The error with which the rest of the batch is given up, if it was not refused.
@@ -285,7 +319,7 @@ impl<'a> Delivery<'a> {
     /// The `producer` and `seq` with which the first transaction goes.
     fn key(&self, first: &Encoded) -> Option<(String, u64)> {
         let given = || first.header.producer.clone().zip(first.header.seq.or(self.progress.next_of_name));
-        self.progress.seq.map(|seq| (self.client.producer.clone(), seq)).or_else(given)
+        self.progress.seq.map(|seq| (self.progress.name.clone(), seq)).or_else(given)
     }
 
     fn is_consecutive(&self, first: &Encoded) -> bool {
@@ -335,7 +369,7 @@ impl<'a> Delivery<'a> {
 
     /// Where the producer stands, and what of the batch that includes. The client's own producer has no other writer.
     fn latest(&self, first: &Encoded) -> Result<(ProducerState, Option<Delivered>), Error> {
-        let state = match self.client.producer_state(self.source, &self.client.producer) {
+        let state = match self.client.producer_state(self.source, &self.progress.name) {
             Err(Error::Refused(why)) => return Err(self.in_doubt(first, &why)),
             state => state?.unwrap_or_default(),
         };
@@ -375,17 +409,17 @@ impl<'a> Delivery<'a> {
         header.checkpoint.clone_from(&batch[batch.len() - 1].header.checkpoint);
         header.heartbeat = batch.iter().any(|it| it.header.heartbeat);
         header.consecutive |= self.is_consecutive(batch[0]);
-        header.previous = header.previous.or_else(|| self.previous(batch[0]));
+        header.previous = header.previous.or_else(|| self.previous(batch[0]).or(self.progress.before_renaming.clone()));
         match self.progress.seq {
             Some(seq) => Header {
-                producer: Some(self.client.producer.clone()),
+                producer: Some(self.progress.name.clone()),
                 seq: Some(seq),
                 pipeline: self.progress.place.clone(),
                 ..header
             },
             // Another writer of that name may take the same `seq`, and its equal write is no retry of this one.
             None if self.progress.next_of_name.is_some() => {
-                Header { seq: self.progress.next_of_name, instance: Some(self.client.producer.clone()), ..header }
+                Header { seq: self.progress.next_of_name, instance: Some(self.progress.name.clone()), ..header }
             }
             None => header,
         }
@@ -421,6 +455,15 @@ impl<'a> Delivery<'a> {
 /// The positions for which a write's `history` is to vouch.
 pub(crate) fn named(follows: &Positions, if_positions: &Positions) -> Positions {
     follows.clone().into_iter().chain(if_positions.clone()).collect()
+}
+
+/// A name for a new producer that a tenant's source may forget, so that any number of them can come and go.
+pub fn temporary_name(prefix: &str, random: u64) -> String {
+    format!("{prefix}-{random:016x}~made~{}", UNIX_EPOCH.elapsed().unwrap_or_default().as_millis())
+}
+
+pub(crate) fn is_forgotten(error: &Error) -> bool {
+    matches!(error, Error::Refused(why) if why.code == ErrorCode::ProducerForgotten)
 }
 
 fn conflict(detail: String) -> Error {

@@ -49,16 +49,17 @@ use reqwest::{
 use serde::de::DeserializeOwned;
 use tokio::{runtime, runtime::Runtime, time::timeout};
 
-use self::{
-    gateways::{Attempt, Gateways, below},
-    history::Sightings,
-    writes::Writes,
-};
 pub use self::{
+    delivery::temporary_name,
     pipeline::{FirstAttempt, PIPELINE_DEPTH, Pipeline},
     producer::{Producer, Receipt},
     subscriptions::{Acknowledger, Consumer},
     watch::{Start, Watch},
+};
+use self::{
+    gateways::{Attempt, Gateways, below},
+    history::Sightings,
+    writes::Writes,
 };
 
 /// How long a request is repeated, unless the client is told otherwise.
@@ -214,7 +215,7 @@ pub struct Client {
     http: reqwest::Client,
     /// Its one thread drives the connections and the health checks.
     runtime: Arc<Runtime>,
-    producer: String,
+    producer: RefCell<String>,
     seq: Cell<u64>,
     /// Whether a certificate has been accepted, or none was needed.
     was_served: Cell<bool>,
@@ -260,7 +261,7 @@ impl Client {
             expected_subject: None,
             given_history: None,
             sightings,
-            producer: format!("client-{random:016x}"),
+            producer: temporary_name("client", random).into(),
             seq: Cell::new(0),
             was_served: Cell::new(false),
             writes: RefCell::default(),
@@ -279,7 +280,7 @@ impl Client {
             expected_subject: self.expected_subject.clone(),
             given_history: self.given_history.clone(),
             sightings: self.sightings.clone(),
-            producer: format!("client-{random:016x}"),
+            producer: temporary_name("client", random).into(),
             seq: Cell::new(0),
             was_served: self.was_served.clone(),
             writes: RefCell::default(),
@@ -691,8 +692,19 @@ async fn execute(
         trail.has_new_generation = is_new;
         return Err(attempt.unavailable(detail.clone()));
     }
-    let foreign = |_| Error::Malformed(format!("{} answers {status}, as a proxy may", attempt.url));
-    Err(Error::Refused(Box::new(problem.map_err(foreign)?)))
+    let detail = format!("{} answers {status}, as a proxy may", attempt.url);
+    let problem = match problem {
+        Ok(problem) => problem,
+        // Smaller requests get past that, as they do past a gateway's.
+        Err(_) if status == StatusCode::PAYLOAD_TOO_LARGE => {
+            let problem =
+                cutwater_api::StreamError { code: ErrorCode::BodyTooLarge, detail, limit: None, temporary: false }
+                    .into();
+            Problem { title: "Payload Too Large".into(), status: status.as_u16(), ..problem }
+        }
+        Err(_) => return Err(Error::Malformed(detail)),
+    };
+    Err(Error::Refused(Box::new(problem)))
 }
 
 /// Tells a failure that another attempt may not have from one that only the user can put right.

@@ -95,7 +95,7 @@ enum Task {
 impl Producer {
     pub(crate) fn start(client: Client, source: String) -> Producer {
         let (shared, sightings) = (Arc::<Shared>::default(), client.sightings.clone());
-        let pipeline = Pipeline::new(client.producer.clone());
+        let pipeline = Pipeline::new(client.producer.borrow().clone());
         let sender = Sender { shared: shared.clone(), client, source, pipeline, after: None };
         Producer { shared, sightings, buffer_bytes: BUFFER_BYTES, sender: Some(thread::spawn(move || sender.run())) }
     }
@@ -251,13 +251,14 @@ impl Sender {
             }
             let mut delay = Duration::MAX;
             if let Some(next) = queue.waiting.front() {
-                let latest = Some((self.client.producer.clone(), self.client.seq.get()));
+                let latest = Some((self.client.producer.borrow().clone(), self.client.seq.get()));
                 let follows_on =
                     !self.pipeline.is_empty() || self.after.as_ref().map(|after| &after.key) == latest.as_ref();
                 if follows_on && !next.transaction.has_own_idempotency_key() {
                     delay = self.pipeline.delay(queue.has_full_batch());
                     if delay.is_zero() {
-                        let after = latest.map(|key| Acknowledged { key, history: None });
+                        let acknowledged = self.after.clone().filter(|_| self.pipeline.is_empty());
+                        let after = acknowledged.or(latest.map(|key| Acknowledged { key, history: None }));
                         return Some(Task::SendAhead(self.number(queue.take_batch(), after)));
                     }
                 } else if self.pipeline.is_empty() {

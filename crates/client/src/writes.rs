@@ -12,8 +12,8 @@ use reqwest::{Method, RequestBuilder, header::CONTENT_TYPE};
 
 use crate::{
     Client, Error, Trail, Transaction,
-    delivery::{Acknowledged, Delivered, Delivery, Encoded, Progress, named},
-    parse,
+    delivery::{Acknowledged, Delivered, Delivery, Encoded, Progress, is_forgotten, named},
+    parse, temporary_name,
 };
 
 /// What a client knows of its writes to one source.
@@ -51,7 +51,7 @@ impl Client {
             *greatest = seq.max(*greatest);
         }
         let Delivered { last, history, .. } = outcome?;
-        if *producer != self.producer {
+        if *producer != *self.producer.borrow() {
             self.latest_writes.borrow_mut().insert((source.to_owned(), producer.clone()), (seq, history));
         }
         Ok(last)
@@ -82,9 +82,20 @@ impl Client {
     /// it is then applied once however often it is written.
     pub fn number(&self, mut transaction: Transaction) -> Transaction {
         if transaction.producer.is_none() && transaction.seq.is_none() {
-            (transaction.producer, transaction.seq) = (Some(self.producer.clone()), Some(self.reserve_seqs(1)));
+            (transaction.producer, transaction.seq) =
+                (Some(self.producer.borrow().clone()), Some(self.reserve_seqs(1)));
         }
         transaction
+    }
+
+    /// Takes a new name if it still has this one, which a source has forgotten, and says so.
+    pub(crate) fn retire_name(&self, forgotten: &str) -> bool {
+        let is_own = *self.producer.borrow() == forgotten;
+        if is_own {
+            let random = getrandom::u64().expect("the system has given a random number before");
+            self.producer.replace(temporary_name("client", random));
+        }
+        is_own
     }
 
     /// Writes a transaction that has its own `producer` and `seq`, so that the caller can send it again.
@@ -101,6 +112,9 @@ impl Client {
             transaction.to_mut().history = Some(history);
         }
         let written = self.write_encoded(source, serde_json::to_vec(&transaction)?.into());
+        if written.as_ref().is_err_and(is_forgotten) {
+            transaction.producer.iter().for_each(|name| _ = self.retire_name(name));
+        }
         written.inspect_err(|error| self.sightings.note_failure(&transaction.follows, error))
     }
 

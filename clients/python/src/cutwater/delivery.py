@@ -6,9 +6,13 @@ written. If not, it is *fenced*: any other write with its first `seq`, if only a
 
 Nothing is written on a log that has lost what was acknowledged, as by a restore. A batch that directly follows that is
 `consecutive`. Before any other, the producer's latest `seq` is read.
+
+A made-up name is *temporary*: a tenant's source may forget it, and then refuses it for good. With no attempt in doubt,
+the producer goes on under another.
 """
 
 import json
+import time
 import uuid
 from collections.abc import Collection, Iterator, Mapping, Sequence, Set, Sized
 from dataclasses import dataclass, field
@@ -99,7 +103,7 @@ class Delivery:
     """Takes one producer's batches to its source, one at a time. Each request goes once to each gateway at most."""
 
     def __init__(self, gateways: Gateways, origin: Origin) -> None:
-        self.name = origin.name or f"python-{uuid.uuid4().hex}"
+        self.name = origin.name or _temporary_name()
         self._is_only_writer = not origin.name
         """A name that its caller chose may have other writers, so its `seq` does not prove what was written."""
         self._gateways, self._source = gateways, origin.source
@@ -121,6 +125,8 @@ class Delivery:
         self._is_pipelined = False
         """Whether the batch goes with that id. A fence does not, and so keeps out the batches behind it too."""
         self._first_outcome: httpx.Response | Exception | None = None
+        self._is_renamed = False
+        """Whether it has taken a new name for this batch."""
 
     def is_under_way(self) -> bool:
         return bool(self._batch)
@@ -151,11 +157,21 @@ class Delivery:
         try:
             while not outcomes:
                 outcomes = self._fence_off(*self._fence) if self._fence else self._attempt_batch()
+                if outcomes and self._rename_after(outcomes[0]):
+                    outcomes = []
         except Refused as refusal:
             outcomes = self._without_verdict(refusal)
         self._batch, self._doubt, self._doubted, self._fence = [], Doubt(), 0, None
-        self._is_pipelined = False
+        self._is_pipelined = self._is_renamed = False
         return outcomes
+
+    def _rename_after(self, outcome: Position | Error) -> bool:
+        """Takes a new name if the source has forgotten its own, and certainly lacks the batch."""
+        is_forgotten = isinstance(outcome, Refused) and outcome.code == "producer_forgotten"
+        if not is_forgotten or not self._is_only_writer or self._doubted or self._is_renamed:
+            return False
+        self.name, self._written, self._is_renamed = _temporary_name(), 0, True
+        return True
 
     @property
     def _seq(self) -> int:
@@ -284,7 +300,8 @@ class Delivery:
             header["if_positions"] = first.if_positions
         if first.history:
             header["history"] = first.history
-        if self._history and not self._is_only_writer:
+        # After a change of name, only this shows a restore.
+        if self._history and not (self._is_only_writer and self._written):
             header["previous"] = self._history
         if self._instance:
             header["instance"] = self._instance
@@ -355,6 +372,10 @@ def encode(
         "insert": lists(insert),
     }
     return _members({name: value for name, value in members.items() if value is not None})
+
+
+def _temporary_name() -> str:
+    return f"python-{uuid.uuid4().hex}~made~{time.time_ns() // 1_000_000}"
 
 
 def _is_passing(refusal: Refused) -> bool:

@@ -76,7 +76,6 @@ class Producer:
 
     def _begin(self, origin: Origin, failure: Error | None) -> None:
         self._delivery = Delivery(self._gateways, origin)
-        self.name = self._delivery.name
         self._count = 0
         """How many transactions it has queued."""
         self._condition = threading.Condition()
@@ -92,6 +91,11 @@ class Producer:
         self._failure = failure
         """Why it has stopped for good."""
         self._process = os.getpid()
+
+    @property
+    def name(self) -> str:
+        """The one that it was given, or else a temporary one. That changes once its source has forgotten it."""
+        return self._delivery.name
 
     @property
     def seq(self) -> int:
