@@ -13,9 +13,9 @@ mod schema;
 mod sink;
 
 pub use changeset::bytes_of;
-pub use replacement::{begin_replacement, clear_of};
+pub use replacement::{abandon_replacement, begin_replacement, clear_of};
 pub use schema::{Column, ColumnType, Relation};
-pub use sink::{Sink, SinkError};
+pub use sink::{Sink, SinkError, WRITE_BYTES};
 
 /// Every feed writes as this producer, so that only one at a time can feed a source.
 pub const PRODUCER: &str = "feed";

@@ -20,7 +20,7 @@ use serde_json::{Value, json};
 
 use crate::{
     Relation, Sink,
-    sink::{WRITE_BYTES, retry},
+    sink::{retry, unmarked_checkpoint},
 };
 
 /// The checkpoint of a replacement that holds the source, and has written no part.
@@ -34,27 +34,26 @@ const VALUE_BYTES: usize = 100;
 const WHERE: &str = " where ";
 
 /// A sink whose open transaction has emptied these relations, or their rows that have some `leading` values. The new rows
-/// [come to](crate::bytes_of) so many `bytes`. It needs a `second` client, as the sink takes the first.
+/// [come to](crate::bytes_of) so many `bytes`, and a write is closed at `write_bytes`. It needs a `second` client, as the sink takes the first.
 pub fn begin_replacement(
     client: Client,
     second: &Client,
     source: &str,
     (relations, leading): (&[&Relation], &[(String, Value)]),
-    bytes: u64,
+    (bytes, write_bytes): (u64, usize),
 ) -> Result<Sink> {
     let names = BTreeSet::from_iter(relations.iter().map(|relation| &*relation.name));
     let (producer, producers) = (producer_for(&names, leading), Producers { client: second, source });
-    let take = |relation| match leading.is_empty() || bytes >= WRITE_BYTES as u64 {
+    let is_in_parts = bytes >= write_bytes as u64;
+    let take = |relation| match leading.is_empty() || is_in_parts {
         true => producers.claim(relation, &producer),
         false => producers.stand_back(relation, &producer),
     };
     // One that will hold the source anyway does so at once, or smaller ones could fence it time and again.
-    if bytes >= WRITE_BYTES as u64
-        && let state @ ProducerState { continued: false, .. } = producers.state(&producer)?
-    {
+    if is_in_parts && let state @ ProducerState { continued: false, .. } = producers.state(&producer)? {
         producers.swap(&producer, &state, Some(CLAIMING), true)?;
     }
-    let mut sink = Sink::open(client, source, &producer)?;
+    let mut sink = Sink::open(client, source, &producer)?.with_write_bytes(write_bytes);
     if let Err(error) = names.iter().try_for_each(|&relation| take(relation)) {
         if sink.checkpoint() == Some(CLAIMING) {
             sink.commit(None)?;
@@ -65,6 +64,26 @@ pub fn begin_replacement(
     sink.restart();
     relations.iter().for_each(|relation| sink.clear_some(relation, clear_of(relation, leading)));
     Ok(sink)
+}
+
+/// Frees the source of a replacement that was refused, unless that would show a part. Gives its producer if that still holds the source.
+pub fn abandon_replacement(
+    client: &Client,
+    source: &str,
+    (relations, leading): (&[&Relation], &[(String, Value)]),
+) -> Result<Option<String>> {
+    let producer = producer_for(&relations.iter().map(|relation| &*relation.name).collect(), leading);
+    let producers = Producers { client, source };
+    loop {
+        let state = producers.state(&producer)?;
+        if !state.continued || unmarked_checkpoint(&state).as_deref() != Some(CLAIMING) {
+            return Ok(state.continued.then_some(producer));
+        }
+        // This also keeps out a first part that is still on its way.
+        if producers.swap(&producer, &state, None, false)? {
+            return Ok(None);
+        }
+    }
 }
 
 /// What empties a relation, or its rows that have some leading values.

@@ -28,10 +28,11 @@ use cutwater_api::{ProducerState, Written};
 use cutwater_client::{Client, Error, Pipeline, Row};
 
 use self::writer::Writer;
+pub(crate) use self::writer::unmarked_checkpoint;
 use crate::{PRODUCER, Relation, changeset::Changeset, hold};
 
 /// A write is closed at this size. Even if JSON must escape every byte, two such fit a request.
-pub(crate) const WRITE_BYTES: usize = 4 << 20;
+pub const WRITE_BYTES: usize = 4 << 20;
 /// The longest checkpoint that a cluster keeps.
 pub(crate) const CHECKPOINT_BYTES: usize = 4096;
 /// What comes between a part's checkpoint and its mark, and the size of both that and the mark.
@@ -79,6 +80,8 @@ pub struct Sink {
     open: Changeset,
     checkpoint: Option<String>,
     is_held: bool,
+    /// The size at which a write is closed.
+    write_bytes: usize,
     shared: Arc<Shared>,
     /// `None` only once it has been joined.
     writer: Option<JoinHandle<Client>>,
@@ -180,7 +183,15 @@ impl Sink {
         let shared = Arc::new(Shared { queue, ..Shared::default() });
         let given = shared.clone();
         let writer = Some(thread::spawn(move || writer.run(&given)));
-        Sink { relations, open: Changeset::default(), checkpoint, is_held: continued, shared, writer }
+        Sink {
+            relations,
+            open: Changeset::default(),
+            checkpoint,
+            is_held: continued,
+            write_bytes: WRITE_BYTES,
+            shared,
+            writer,
+        }
     }
 
     /// Flushes it, and gives back its client for another sink. What has not been sent of the open transaction is forgotten.
@@ -197,6 +208,12 @@ impl Sink {
     /// The source's relations, as they were when it was opened.
     pub fn relations(&self) -> &[Relation] {
         &self.relations
+    }
+
+    /// Closes each write at a smaller size than [`WRITE_BYTES`], for a proxy that takes no such bodies.
+    pub fn with_write_bytes(mut self, bytes: usize) -> Sink {
+        self.write_bytes = bytes.min(WRITE_BYTES);
+        self
     }
 
     /// Has `guard` called before a write leaves, and now and then while there is none or the caller waits. An error stops the sink.
@@ -273,7 +290,7 @@ impl Sink {
 
     /// Whether the open transaction is large. A caller who may commit at any row should then, and so never holds the source.
     pub fn is_half_full(&self) -> bool {
-        self.open.bytes() >= WRITE_BYTES / 2
+        self.open.bytes() >= self.write_bytes / 2
     }
 
     /// Waits for at most so long until the next row or commit will not block, and says whether that is so.
@@ -298,7 +315,7 @@ impl Sink {
     }
 
     fn send_part_if_full(&mut self) -> Result<(), SinkError> {
-        if self.open.bytes() < WRITE_BYTES { Ok(()) } else { self.send(true, false) }
+        if self.open.bytes() < self.write_bytes { Ok(()) } else { self.send(true, false) }
     }
 
     fn send(&mut self, continued: bool, may_be_several: bool) -> Result<(), SinkError> {
@@ -307,8 +324,9 @@ impl Sink {
         let is_netted = may_be_several && !is_alone;
         let write = Write { changes, checkpoint: self.checkpoint.clone(), continued, is_netted };
         // A part joins no whole transaction, which it would keep out of the cuts.
-        let joins =
-            |last: &Write| !continued && !is_alone && last.changes.bytes() < WRITE_BYTES && last.changes.can_append();
+        let joins = |last: &Write| {
+            !continued && !is_alone && last.changes.bytes() < self.write_bytes && last.changes.can_append()
+        };
         let mut queue =
             self.wait_until(|queue| queue.waiting.len() < QUEUED_WRITES || queue.waiting.back().is_some_and(joins))?;
         match queue.waiting.back_mut().filter(|last| joins(last)) {

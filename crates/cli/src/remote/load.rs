@@ -5,8 +5,10 @@
 use std::{collections::BTreeMap, fs::File, io, io::Seek, path::PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use cutwater_client::{Changes, Client, Row};
-use cutwater_feed::{ColumnType, Relation, Sink, begin_replacement, clear_of};
+use cutwater_client::{Changes, Client, Error, Row, temporary_name};
+use cutwater_feed::{
+    ColumnType, Relation, Sink, SinkError, WRITE_BYTES, abandon_replacement, begin_replacement, clear_of,
+};
 use cutwater_files::{Column, Delimiter, Header, RowReader, Syntax};
 use cutwater_rows::{Type, Value};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -17,6 +19,8 @@ use super::{
     row_file::Origin,
 };
 use crate::logging::Logging;
+
+const HELD: &str = "whose later writes then reach no cut until the command has been run to its end";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Files of rows")]
@@ -66,6 +70,8 @@ struct Input<'a> {
     leading: Row,
     /// What its rows come to in a write.
     bytes: u64,
+    /// The row that comes to most, with that size.
+    longest: Option<(usize, Row)>,
 }
 
 impl Load {
@@ -82,18 +88,36 @@ impl Load {
         Logging::warnings().start();
         let client = connect()?;
         let inputs = self.checked_inputs(&client, source, paths)?;
-        let mut sink = if self.replace {
-            let replaced = Vec::from_iter(inputs.iter().map(|input| &input.relation));
-            let (leading, bytes) = (inputs[0].conditions(), inputs.iter().map(|input| input.bytes).sum());
-            ensure!(
-                inputs.iter().all(|it| it.conditions() == leading),
-                "the columns of --where differ in order or type"
-            );
-            begin_replacement(connect()?, &client, source, (&replaced, &leading), bytes)?
-        } else {
-            Sink::open(client, source, &format!("load-{:016x}", getrandom::u64()?))?
-        };
-        self.write(&inputs, &mut sink).context("some of the rows may be written; it is safe to run the command again")
+        let leading = inputs[0].conditions();
+        ensure!(inputs.iter().all(|it| it.conditions() == leading), "the columns of --where differ in order or type");
+        let replaced = (&Vec::from_iter(inputs.iter().map(|input| &input.relation))[..], &leading[..]);
+        let (bytes, mut write_bytes) = (inputs.iter().map(|input| input.bytes).sum::<u64>(), WRITE_BYTES);
+        loop {
+            let sink = match self.replace {
+                true => begin_replacement(connect()?, &client, source, replaced, (bytes, write_bytes)),
+                false => Sink::open(connect()?, source, &temporary_name("load", getrandom::u64()?))
+                    .map(|sink| sink.with_write_bytes(write_bytes))
+                    .map_err(Into::into),
+            };
+            let is_in_parts = self.replace && bytes >= write_bytes as u64;
+            let advice = "some of the rows may be written; it is safe to run the command again";
+            let error = match sink.and_then(|mut sink| self.write(&inputs, &mut sink, is_in_parts).context(advice)) {
+                Ok(position) => return Ok(position),
+                Err(error) => error,
+            };
+            let Some(SinkError::Refused(refusal)) = error.downcast_ref() else { return Err(error) };
+            let holder = if self.replace { abandon_replacement(&client, source, replaced) } else { Ok(None) };
+            // A proxy may take far smaller bodies than a gateway does.
+            if matches!(refusal, Error::Refused(why) if why.status == 413) && write_bytes > 1 {
+                write_bytes = (bytes.min(write_bytes as u64) as usize / 4).max(1);
+                continue;
+            }
+            return Err(match holder {
+                Ok(None) => error,
+                Ok(Some(name)) => error.context(format!("`{name}` holds the source, {HELD}")),
+                Err(_) => error.context(format!("this command may still hold the source, {HELD}")),
+            });
+        }
     }
 
     /// All that it would write, as one transaction.
@@ -126,7 +150,7 @@ impl Load {
         let mut inputs = inputs.collect::<Result<Vec<_>>>()?;
         let bar = progress(&inputs, "checking")?;
         for input in &mut inputs {
-            input.bytes = self.check(input, &bar).with_context(|| input.origin.to_string())?;
+            (input.bytes, input.longest) = self.check(input, &bar).with_context(|| input.origin.to_string())?;
         }
         Ok(inputs)
     }
@@ -160,6 +184,7 @@ impl Load {
             leading: self.leading(&relation)?,
             relation,
             bytes: 0,
+            longest: None,
         })
     }
 
@@ -177,18 +202,19 @@ impl Load {
     }
 
     /// Refuses an input with a bad line, or one that looks like what a failed export leaves. A replacement takes no doubtful line either.
-    /// Gives what its rows come to.
-    fn check(&self, input: &Input, bar: &ProgressBar) -> Result<u64> {
-        let (columns, mut has_rows, mut bytes) = (input.columns(), false, 0);
+    /// Gives what its rows come to, and the longest.
+    fn check(&self, input: &Input, bar: &ProgressBar) -> Result<(u64, Option<(usize, Row)>)> {
+        let (columns, mut longest, mut bytes) = (input.columns(), None, 0);
         let mut reader = input.reader(&columns, bar)?;
         loop {
             let Some(row) = reader.next_row()?.map(|values| input.row(&values)) else { break };
             let checked = row.and_then(|row| {
                 ensure!(row.starts_with(&input.leading), "this row is not among those that --where replaces");
-                input.relation.check_size(&row).map(|()| cutwater_feed::bytes_of(&row) as u64)
+                input.relation.check_size(&row).map(|()| (cutwater_feed::bytes_of(&row), row))
             });
-            bytes += checked.with_context(|| format!("line {}", reader.line()))?;
-            has_rows = true;
+            let (size, row) = checked.with_context(|| format!("line {}", reader.line()))?;
+            bytes += size as u64;
+            longest = longest.filter(|&(most, _)| most >= size).or(Some((size, row)));
         }
         if matches!(input.origin, Origin::Pipe(_)) && reader.is_within_a_line() {
             let advice = "End it with a line break, or run the export with --from";
@@ -197,18 +223,23 @@ impl Load {
         let may_be_empty = !self.replace || self.allow_empty;
         let name = &input.relation.name;
         ensure!(
-            has_rows || may_be_empty,
+            longest.is_some() || may_be_empty,
             "it has no rows, as after a failed export. To empty `{name}`, give --allow-empty"
         );
         if let Some(warning) = reader.warning() {
             ensure!(!self.replace, "{warning}. While that is in doubt, nothing is replaced");
             bar.suspend(|| tell!("warning: {}: {warning}", input.origin));
         }
-        Ok(bytes)
+        Ok((bytes, longest))
     }
 
-    fn write(&self, inputs: &[Input], sink: &mut Sink) -> Result<u64> {
+    fn write(&self, inputs: &[Input], sink: &mut Sink, is_in_parts: bool) -> Result<u64> {
         let bar = progress(inputs, "writing")?;
+        // No part can be taken back. So a row that is too long for a proxy is to be refused with the first, and comes again in its turn.
+        let longest = inputs.iter().filter_map(|input| Some((input.longest.as_ref()?, &input.relation)));
+        if let Some(((_, row), relation)) = longest.max_by_key(|((size, _), _)| size).filter(|_| is_in_parts) {
+            sink.insert(relation, row.clone())?;
+        }
         for input in inputs {
             let columns = input.columns();
             let mut reader = input.reader(&columns, &bar)?;

@@ -201,7 +201,7 @@ fn next_heartbeat(expect_every_ms: Option<u64>) -> Instant {
         + Duration::from_millis(expect_every_ms.unwrap_or(u64::MAX) / HEARTBEATS_PER_PERIOD).min(HEARTBEAT_EVERY)
 }
 
-fn unmarked_checkpoint(state: &ProducerState) -> Option<String> {
+pub(crate) fn unmarked_checkpoint(state: &ProducerState) -> Option<String> {
     let text = state.checkpoint.as_deref()?;
     let is_mark = |mark: &str| state.continued && mark.len() + BEFORE_MARK.len() == MARK_BYTES;
     let unmarked = text.rsplit_once(BEFORE_MARK).filter(|(_, mark)| is_mark(mark)).map_or(text, |(before, _)| before);
