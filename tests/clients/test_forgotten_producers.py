@@ -1,4 +1,4 @@
-"""A tenant's source may forget a producer whose name its client made up. No write is then repeated, or wrongly called refused."""
+"""A tenant's source may forget a client's made-up name. No write is then repeated, or wrongly called refused."""
 
 import json
 

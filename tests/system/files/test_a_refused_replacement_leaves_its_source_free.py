@@ -1,4 +1,4 @@
-"""`write --replace` gets past a proxy's limit on bodies in smaller parts. If it is refused, it leaves its source free, or says that it cannot.
+"""`write --replace` gets past a proxy's limit on bodies. If refused, it frees its source, or says that it cannot.
 
 The proxy is nginx with nothing but `proxy_pass`, which takes bodies of 1 MiB, or one that refuses chosen parts.
 """

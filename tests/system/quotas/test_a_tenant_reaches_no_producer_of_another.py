@@ -1,7 +1,7 @@
 """Whatever a tenant calls its producer, it neither reads nor changes another tenant's, or the source's own.
 
-The victim writes with a checkpoint. Tenant a then reads and writes under a name that has the same XXH3-128 in the log, or is the
-very same there. That may also be after an upgrade, through which the victim's producer goes on.
+The victim writes with a checkpoint. Tenant a then reads and writes under a name that has the same XXH3-128 in the log,
+or is the very same there. That may also be after an upgrade, through which the victim's producer goes on.
 """
 
 import os
@@ -14,7 +14,10 @@ from harness.steps import run
 pytestmark = pytest.mark.bug(1008)
 
 EARLIER = os.environ.get("EARLIER_BINARY", "")
-NAME = "hE@rN@}7gZyiw4O$jwxr[|xmAS';oNWs.vvR!.TZ)>lVlpAd%NZ=HuF|[!!!PLvynhmM~2=4`V(7!Dh6j~~~XJ$nz6Y%!~.eq|~~{SP-'&h!!k{hI~~>D"
+NAME = (
+    "hE@rN@}7gZyiw4O$jwxr[|xmAS';oNWs.vvR!.TZ)>lVlpAd%NZ=HuF|"
+    "[!!!PLvynhmM~2=4`V(7!Dh6j~~~XJ$nz6Y%!~.eq|~~{SP-'&h!!k{hI~~>D"
+)
 FILES = {
     "db.dl": ".decl vm(t: symbol, id: symbol)",
     "network.toml": 'sources.db = { schema = "db.dl", tenant_column = "t" }',

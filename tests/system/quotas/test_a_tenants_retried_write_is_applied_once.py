@@ -1,6 +1,7 @@
 """However many producers a tenant makes, a retry is never applied again, and a checkpoint never reads as none.
 
-A write is logged. The tenant then writes under more other names than the source once kept, or than it has room for, and repeats the first.
+A write is logged. The tenant then writes under more other names than the source once kept, or than it has room for,
+and repeats the first.
 """
 
 import uuid

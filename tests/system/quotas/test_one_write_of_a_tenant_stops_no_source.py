@@ -1,7 +1,7 @@
 """One write of a tenant does not stop its source, and with it the other tenants' writes and reads.
 
-A tenant has rows of 1 MB in a relation with a key. One write deletes them 350,000 times with a wrong value, which changes nothing.
-It also inserts a row, for which the tenant may or may not have room.
+A tenant has rows of 1 MB in a relation with a key. One write deletes them 350,000 times with a wrong value,
+which changes nothing. It also inserts a row, for which the tenant may or may not have room.
 """
 
 import os

@@ -145,7 +145,9 @@ fn a_folder_that_has_lost_rows_of_its_snapshot_counts_as_sealed_only_once_it_is_
 fn a_replica_that_cannot_read_its_rows_is_refilled() {
     let (mut cluster, server) = (aged(2 * SECOND, 10), SERVERS[0]);
     let disk = cluster.world.disk(server);
-    disk.list().unwrap().iter().filter(|name| name.ends_with(".rows")).for_each(|name| disk.spoil_sector(name, 0));
+    // That is within the row which is then deleted.
+    let spoil = |name: &String| disk.spoil_sector(name, ROW_BYTES / 2);
+    disk.list().unwrap().iter().filter(|name| name.ends_with(".rows")).for_each(spoil);
     let mut transaction = cluster.transaction();
     transaction.idempotency_key = idempotency_key("producer", 11);
     transaction.deletes.push((1, padding(1, ROW_BYTES)));
