@@ -110,6 +110,7 @@ impl Load {
             // A proxy may take far smaller bodies than a gateway does.
             if matches!(refusal, Error::Refused(why) if why.status == 413) && write_bytes > 1 {
                 write_bytes = (bytes.min(write_bytes as u64) as usize / 4).max(1);
+                tell!("warning: {refusal}; beginning again with writes of {write_bytes} bytes");
                 continue;
             }
             return Err(match holder {
