@@ -9,7 +9,7 @@
 **The fix.**
 - A trial copies each row once, and only those that the write takes away. It ends when they outweigh the write's inserts, as the write then cannot grow its tenant's facts.
 - A row of over 4 KiB that a delete has missed is kept with a digest in place of each long value. Later deletes, also of later writes, are compared with that.
-- Such a row has a block of its own.
+- Such a row has a block of its own, and a block of over 32 KiB is not prefetched. Until that, the write still took 7 s, as each change tried to prefetch a block that was not cached.
 
 None of this changes a result, so replicas need not agree on it, and earlier entries keep their effect. A meter that refuses would have needed both, and would have refused harmless writes.
 

@@ -18,6 +18,8 @@ use crate::storage::{LogFiles, RowFile, is_damage, malformed};
 /// A block ends with so many rows, or with the one that takes it to this size. To find a row is to read and check its block.
 pub(super) const BLOCK_ROWS: usize = u16::BITS as usize;
 const BLOCK_BYTES: usize = if IS_CRAMPED { 32 } else { kib(1) };
+/// A larger block is read only once it is needed. Each change that names a row would otherwise pay for an attempt.
+const PREFETCHED_BLOCK_BYTES: usize = kib(32);
 /// A segment ends with so many blocks, or with the one that takes it to this size.
 pub(super) const SEGMENT_BLOCKS: usize = if IS_CRAMPED { 8 } else { SEGMENT_BYTES / BLOCK_BYTES };
 pub(super) const SEGMENT_BYTES: usize = if IS_CRAMPED || cfg!(test) { kib(256) } else { mib(32) };
@@ -229,6 +231,7 @@ impl Segment {
     /// The same, unless that would wait for the disk.
     pub(super) fn cached_block(&self, block: usize) -> Option<Bytes> {
         let ((_, file), span) = (self.file.as_ref()?, self.span(block));
+        let span = Some(span).filter(|span| span.len() <= PREFETCHED_BLOCK_BYTES)?;
         self.checked(block, file.read_cached(span.start as u64, span.len())?).ok()
     }
 
