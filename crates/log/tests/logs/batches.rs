@@ -18,6 +18,7 @@ fn header(seq: u64) -> Header {
 
 fn batch_of(header: Header, transactions: &[Transaction]) -> Batch {
     let mut batch = BatchBuilder::default();
+    batch.is_owned = true;
     transactions.iter().for_each(|each| batch.push_transaction(&each.deletes, &each.inserts));
     batch.finish(header)
 }

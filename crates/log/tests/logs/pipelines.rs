@@ -12,6 +12,7 @@ use crate::{
 
 fn write(transaction: &Transaction, seq: u64, id: u64, unanswered: u8) -> Request {
     let mut batch = BatchBuilder::default();
+    batch.is_owned = true;
     batch.set_pipelined(Pipelined { id, unanswered });
     batch.push_transaction(&transaction.deletes, &transaction.inserts);
     let batch = batch.finish(Header { idempotency_key: idempotency_key("p", seq), ..Header::default() });

@@ -520,7 +520,7 @@ impl From<Transaction> for Batch {
     fn from(transaction: Transaction) -> Batch {
         let Transaction { idempotency_key, follows, checkpoint, continued, clears, note, deletes, inserts } =
             transaction;
-        let mut batch = BatchBuilder { note, ..BatchBuilder::default() };
+        let mut batch = BatchBuilder { note, is_owned: true, ..BatchBuilder::default() };
         clears.into_iter().for_each(|scope| batch.clear(scope));
         batch.push_transaction(&deletes, &inserts);
         batch.finish(Header { idempotency_key, follows, checkpoint, continued })
