@@ -76,6 +76,7 @@ impl Role for Upstream {
                     let tip = log::Tip {
                         epoch: EPOCH,
                         cut: Cut(0),
+                        steady: 0,
                         lineage: lineage(),
                         last_earlier: None,
                         last_before_11: None,
