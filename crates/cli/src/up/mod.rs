@@ -208,7 +208,7 @@ impl Up {
         restoring.map_or(Ok(()), |restoring| restoring.finish(data, &host, origin))?;
         let _sockets = preflight::make_sockets(data, &here)?;
 
-        let report = HostReport { free_bytes: Some(0), open_files, ..self.settings.host_report(network.is_none()) };
+        let report = HostReport { open_files, ..self.settings.host_report(network.is_none()) };
         *heartbeat.lock().expect("no thread panics") = Some((0, report));
         let catalog = &joining::finish(&host, catalog.clone(), data, &wakeups)?;
         upgrade::check_format(catalog.format, &self.settings.build())?;
