@@ -7,27 +7,31 @@ use std::collections::BTreeMap;
 
 use cutwater_protocol::{
     Cut,
-    log::archive::{ArchiveChange, ArchiveNote, MAX_ARCHIVES, Standing},
+    log::archive::{ArchiveChange, ArchiveNote, MAX_ARCHIVES, Place, Standing},
 };
 use cutwater_sequencer::{Begins, Cuts};
 use cutwater_topology::Limits;
 
-/// The changes that wait for a cut, by the names of their archives.
+/// The changes that wait for a cut, by the places of their archives.
 #[derive(Default)]
-pub(super) struct PendingChanges(BTreeMap<String, ArchiveChange>);
+pub(super) struct PendingChanges(BTreeMap<Place, ArchiveChange>);
 
 impl PendingChanges {
     /// Archivers repeat their changes, so one may be dropped.
     pub(super) fn add(&mut self, change: ArchiveChange) {
-        if self.0.len() < MAX_ARCHIVES || self.0.contains_key(change.name()) {
-            self.0.insert(change.name().to_owned(), change);
+        let place = match &change {
+            ArchiveChange::Note(note) => note.place(),
+            ArchiveChange::Forget(name) => (name.clone(), None),
+        };
+        if self.0.len() < MAX_ARCHIVES || self.0.contains_key(&place) {
+            self.0.insert(place, change);
         }
     }
 
     /// Takes that of the archive whose note is oldest, so that all have their turns.
     pub(super) fn take(&mut self, cuts: &Cuts) -> Begins {
-        let next = self.0.keys().min_by_key(|&name| cuts.archives.iter().position(|note| note.name == *name)).cloned();
-        next.and_then(|name| self.0.remove(&name)).map_or(Begins::Nothing, |change| Begins::Archive(change.into()))
+        let next = self.0.keys().min_by_key(|&place| cuts.archives.iter().position(|it| it.place() == *place)).cloned();
+        next.and_then(|place| self.0.remove(&place)).map_or(Begins::Nothing, |change| Begins::Archive(change.into()))
     }
 }
 
@@ -40,11 +44,11 @@ pub(super) fn has_room(limits: &Limits, mut free: impl Iterator<Item = u64>, nee
 
 /// The cut that the floor must not pass while there is room, if any.
 pub(super) fn held(cuts: &Cuts) -> Option<Cut> {
-    let holds = |ArchiveNote { last, hold, standing, .. }: &&ArchiveNote| {
+    let holds = |note @ ArchiveNote { last, hold, standing, .. }: &&ArchiveNote| {
         *standing == Standing::Continues
             && Some(last.epoch) == cuts.epoch
             && last.cut >= cuts.floor
-            && u128::from(cuts.time.saturating_sub(last.time)) < hold.as_millis()
+            && u128::from(cuts.steady().saturating_sub(note.last_steady())) < hold.as_millis()
     };
     cuts.archives.iter().filter(holds).map(|note| note.last.cut).min()
 }
@@ -60,8 +64,8 @@ mod tests {
     #[test]
     fn an_archive_holds_the_floor_until_its_time_is_up_or_the_floor_has_passed_it() {
         let epoch = Epoch { began: 1, nonce: 1 };
-        let held = |standing, time, floor| {
-            let last = Point { epoch, cut: Cut(7), branch: None, time: 1000 };
+        let held = |standing, steady, floor| {
+            let last = Point { epoch, cut: Cut(7), branch: None, time: 5 };
             let hold = Duration::from_secs(2);
             let note = ArchiveNote {
                 id: 1,
@@ -72,8 +76,21 @@ mod tests {
                 gaps: 0,
                 hold,
                 standing,
+                steady: Some(1000),
+                endpoint: None,
+                cluster: None,
+                record: None,
+                aliases: Vec::new(),
             };
-            held(&Cuts { epoch: Some(epoch), time, floor: Cut(floor), archives: vec![note], ..Cuts::default() })
+            let (time, logged_steady) = (7_200_000, Some(steady));
+            held(&Cuts {
+                epoch: Some(epoch),
+                time,
+                logged_steady,
+                floor: Cut(floor),
+                archives: vec![note],
+                ..Cuts::default()
+            })
         };
         assert_eq!(held(Standing::Continues, 2999, 7), Some(Cut(7)));
         assert_eq!(held(Standing::Continues, 3000, 7), None);

@@ -44,7 +44,7 @@ use cutwater_protocol::{
     report::{FloorHold, Notice, Progress, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
-use cutwater_sequencer::{Begins, Cuts, Phase, Sequencer, Signals};
+use cutwater_sequencer::{Begins, Cuts, Phase, ProgramGaps, Sequencer, Signals};
 use cutwater_topology::{Catalog, Node, NodeKind, Publisher};
 
 use self::{
@@ -236,8 +236,9 @@ impl Controller {
 
     /// The reply to [`Request::Archives`](cutwater_protocol::log::Request::Archives).
     pub fn archives(&mut self, cluster: ClusterId, cuts: &Cuts, change: Option<ArchiveChange>) -> Reply {
-        change.into_iter().for_each(|change| self.archive_changes.add(change));
-        Reply::Archives(Archives { cluster, time: cuts.time, floor: cuts.floor, notes: cuts.archives.clone() })
+        change.into_iter().filter(|it| it.is_for(cluster)).for_each(|change| self.archive_changes.add(change));
+        let began = cuts.epoch_steady.or(cuts.epoch.map(|epoch| epoch.began)).unwrap_or(0).min(cuts.steady());
+        Reply::Archives(Archives { cluster, time: cuts.time, began, floor: cuts.floor, notes: cuts.archives.clone() })
     }
 
     /// The cut at which the floor waits for an archive.
@@ -273,6 +274,11 @@ impl Controller {
                 .filter(|it| it.gaps.is_open())
                 .for_each(|it| tenant_failures.entry(program).or_default().push(it.failure.clone()));
         }
+        let age = |failed: &ProgramGaps| failed.gaps.is_open().then(|| cuts.age_of(failed));
+        let failure_ages = cuts.failed.iter().filter_map(|(&program, it)| Some((program, age(it)?))).collect();
+        let tenant_failure_ages = (cuts.failed_tenants.iter())
+            .filter_map(|(&program, tenants)| Some((program, tenants.values().filter_map(age).max()?)))
+            .collect();
         let due = self.floor.as_ref().and_then(|next| next.due(now)).unwrap_or(floor);
         let floor_holders = self.health.holders(now, epoch, due, |cut| lag_at(Progress { epoch, cut, needs: cut }));
         let seal_is_overdue = self.floor.as_ref().is_some_and(|next| next.is_overdue(now, &self.health, floor));
@@ -289,6 +295,7 @@ impl Controller {
             epoch,
             cut,
             time,
+            steady: cuts.steady(),
             floor,
             floor_holders,
             seal_is_overdue,
@@ -296,6 +303,8 @@ impl Controller {
             stale: cuts.stale().collect(),
             failures,
             tenant_failures,
+            failure_ages,
+            tenant_failure_ages,
             gaps: cuts.failed.iter().map(|(&program, failed)| (program, failed.gaps.clone())).collect(),
             nodes,
             hosts: self.mover.hosts.statuses(now),

@@ -208,7 +208,7 @@ mod tests {
     fn tip(first: u64, id: u64) -> Tip {
         let mut lineage = Lineage::default();
         lineage.push(Cut(first), BranchId(id));
-        Tip { epoch: EPOCH, cut: Cut(50), lineage, last_earlier: None, last_before_11: None }
+        Tip { epoch: EPOCH, cut: Cut(50), steady: 0, lineage, last_earlier: None, last_before_11: None }
     }
 
     #[test]

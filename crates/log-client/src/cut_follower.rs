@@ -1,6 +1,6 @@
 //! The cuts, as a node that follows the cut log knows them: each cut's time and positions, from the floor on.
 //!
-//! The cut log's stream has six relations. `time(milliseconds)` has one row, and `head(slot, position, mark, term, index)` one
+//! The cut log's stream has six relations. `time(milliseconds, steady)` has one row, and `head(slot, position, mark, term, index)` one
 //! for each log that has an entry in the cut. A cut replaces the rows that have moved.
 //! `cause(source, meta)` has one at the cut of a transaction that is `alone`, and `stale(source)`
 //! one for each source that is. `catalog(version)` names the catalog that a gateway needs to serve the cut, unless any will do.
@@ -8,7 +8,7 @@
 //!
 //! The floor may be held for days, so all but about `CUTS_IN_MEMORY` of the cuts wait on the node's disk.
 
-use std::{cell::Cell, io, sync::Arc};
+use std::{cell::Cell, io, sync::Arc, time::Duration};
 
 use cutwater_protocol::{Cause, Cut, Epoch, Lineage, Mark, Position, SeenCut, SourcePositions};
 use cutwater_rows::{Row, Sign, Value};
@@ -55,6 +55,8 @@ pub fn log_in(slot: usize) -> Publisher {
 pub struct CutVector {
     /// When it was taken, in milliseconds since 1970.
     pub time: u64,
+    /// Its steady time. Only two of these say how long it was from one cut to another, as the clocks may have been set.
+    pub steady: u64,
     /// By slot, up to the last log that has had an entry.
     positions: Vec<(Position, Mark)>,
     /// Its only new transaction, if that was `alone`.
@@ -64,6 +66,11 @@ pub struct CutVector {
 }
 
 impl CutVector {
+    /// How much later it was taken than another.
+    pub fn since(&self, earlier: &CutVector) -> Duration {
+        Duration::from_millis(self.steady.saturating_sub(earlier.steady))
+    }
+
     /// A source's position.
     pub fn position(&self, source: SourceId) -> Position {
         self.at(slot(Publisher::Source(source))).0
@@ -260,7 +267,7 @@ impl CutFollower {
             }
             for (_, row) in changes.iter().filter(|&(sign, _)| sign == Sign::Insert) {
                 if *relation == TIME {
-                    [vector.time] = numbers(row);
+                    [vector.time, vector.steady] = times_of(row);
                 } else if *relation == CATALOG {
                     self.required_catalog = self.required_catalog.max(numbers::<1>(row)[0]);
                 } else if *relation == HEAD {
@@ -294,6 +301,11 @@ fn cause_of(row: Row<'_>) -> Cause {
         panic!("{row:?} is no cause")
     };
     Cause { source: SourceId(source as usize), meta: (!meta.is_empty()).then(|| String::from_utf8_lossy(meta).into()) }
+}
+
+/// The time and the steady time in a row of `time`. Until a steady time has been logged, it has one number for both.
+pub fn times_of(row: Row<'_>) -> [u64; 2] {
+    if row.values().nth(1).is_some() { numbers(row) } else { [numbers::<1>(row)[0]; 2] }
 }
 
 /// The first columns of a row of numbers.

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 use cutwater_control::Standing;
 use cutwater_log_client::{
     CutFollower, CutVector,
-    cut_follower::{HEAD, TIME, log_in, numbers, slot},
+    cut_follower::{HEAD, TIME, log_in, slot, times_of},
 };
 use cutwater_protocol::{Cut, Lineage, SeenCut, report::Progress};
 use cutwater_rows::Sign;
@@ -17,20 +17,18 @@ use cutwater_runtime::{Event, Instant, Io, Link, NodeId};
 use cutwater_topology::{Layout, Publisher};
 
 use crate::{
-    cut_clock::CutClock,
     machine::head_of,
     replica::{CutBoundaries, Replica},
     server::Resting,
 };
 
-/// Standbys get their cuts in batches. One ends with the first cut whose time is in a new period of so many milliseconds.
+/// Standbys get their cuts in batches. One ends with the first cut whose steady time is in a new period of so many milliseconds.
 const BATCH_MILLISECONDS: u64 = 100;
 
 pub(crate) struct CutDispatcher {
     layout: Arc<Layout>,
     me: NodeId,
     cut_follower: CutFollower,
-    clock: CutClock,
     /// The links on which the follower has received anything.
     links: Vec<Link>,
     /// As of the latest cut.
@@ -47,7 +45,6 @@ impl CutDispatcher {
             layout,
             me,
             cut_follower,
-            clock: CutClock::new(),
             links: Vec::new(),
             floor: Cut(0),
             lineage: Lineage::default(),
@@ -87,7 +84,7 @@ impl CutDispatcher {
         }
         let oldest = self.cut_follower.first_where(|_| true);
         let Some(next) = oldest.map(|oldest| progress.cut.next().max(oldest)) else { return Duration::ZERO };
-        self.cut_follower.at(next).map_or(Duration::ZERO, |vector| self.clock.since(next, vector.time))
+        self.cut_follower.at(next).zip(self.latest()).map_or(Duration::ZERO, |(next, latest)| latest.since(&next))
     }
 
     /// Takes an event on a link of `Service::Stream` that this node dialed.
@@ -115,29 +112,24 @@ impl CutDispatcher {
     }
 
     /// Tells the replicas of the cuts in which they have moved, and wakes them. A new floor or branch wakes all.
-    pub(crate) fn poll(
-        &mut self,
-        io: &mut dyn Io,
-        replicas: &mut [Replica],
-        resting: &mut Resting,
-    ) -> io::Result<Instant> {
-        let (before, disk, now) = (self.cut_follower.latest(), io.disk(), io.now());
-        let (mut time, mut is_first) = (self.latest().map_or(0, |latest| latest.time), before.is_none());
-        let CutDispatcher { cut_follower, clock, batch_end, .. } = self;
+    pub(crate) fn poll(&mut self, io: &mut dyn Io, replicas: &mut [Replica], resting: &mut Resting) -> Instant {
+        let (before, disk) = (self.cut_follower.latest(), io.disk());
+        let (mut time, mut steady) = self.latest().map_or((0, 0), |latest| (latest.time, latest.steady));
+        let mut is_first = before.is_none();
+        let CutDispatcher { cut_follower, batch_end, .. } = self;
         let deadline = cut_follower.poll_with(io, |epoch, delta| {
-            let (period, mut heads) = (time / BATCH_MILLISECONDS, BTreeMap::new());
+            let (period, mut heads) = (steady / BATCH_MILLISECONDS, BTreeMap::new());
             for (relation, changes) in &delta.changes {
                 for (_, row) in changes.iter().filter(|&(sign, _)| sign == Sign::Insert) {
                     match *relation {
-                        TIME => [time] = numbers(row),
+                        TIME => [time, steady] = times_of(row),
                         _ => heads.extend([head_of(row)]),
                     }
                 }
             }
-            if time / BATCH_MILLISECONDS != period {
+            if steady / BATCH_MILLISECONDS != period {
                 *batch_end = delta.cut;
             }
-            clock.extend(&*disk, now, delta.cut, time);
             if std::mem::take(&mut is_first) {
                 for replica in replicas.iter_mut().filter(|replica| replica.log != Publisher::Cuts) {
                     let head = heads.get(&slot(replica.log)).copied().unwrap_or_default();
@@ -155,14 +147,13 @@ impl CutDispatcher {
         });
         if self.cut_follower.latest() != before {
             let (floor, lineage) = (self.cut_follower.floor(), self.cut_follower.lineage());
-            self.clock.trim(floor)?;
             let floor = if Some(floor) <= self.cut_follower.latest() { floor } else { self.floor };
             if (floor, lineage) != (self.floor, &self.lineage) {
                 (self.floor, self.lineage) = (floor, lineage.clone());
                 resting.wake_all();
             }
         }
-        Ok(deadline)
+        deadline
     }
 
     /// Tells a replica that is awake of the latest cut.

@@ -59,7 +59,7 @@ impl Cutter {
         let term = replica.group.term();
         let phase = self.sequencer.phase(replica.is_established().then_some(term), replica.head().end);
         let Some((StateMachine::Cuts(cuts), group)) = replica.machine_and_group() else { return Instant::NEVER };
-        self.sequencer.trim(cuts);
+        self.sequencer.follow(io.now(), cuts);
         self.sequencer.review_own_waits(io);
         let mut deadline = self.controller.poll(io, cuts, phase, &self.sequencer);
         let must_wait = phase == Phase::Proposing(term) && self.controller.owes_notices();

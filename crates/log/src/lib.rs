@@ -11,7 +11,6 @@
 //! | `heap` | a source's rows, in files under an index |
 //! | `machine` | the state machines: a source's rows, and those of `cutwater-registry` and `cutwater-sequencer` |
 //! | `replica` | one log at one server: its requests, its state, its stream |
-//! | `cut_clock` | how much time lay between two cuts |
 //! | `cutter` | how `cutwater-sequencer` and `cutwater-control` meet the cut log's replica |
 //! | `admission` | whether the disks have space for a request |
 //! | `backup` | how the logs of a new cluster are made from a backup |
@@ -23,7 +22,6 @@
 mod admission;
 mod backup;
 mod consensus;
-mod cut_clock;
 mod cut_dispatcher;
 mod cutter;
 mod gateways;

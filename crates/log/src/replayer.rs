@@ -35,15 +35,15 @@ use crate::{
     storage::{EntryRange, LogFiles},
 };
 
-/// The logs that the cuts in a page of the cut log move, and the latest of their times.
-pub fn scan_cuts(page: &SpanPage) -> io::Result<(BTreeSet<Publisher>, u64)> {
-    let (mut moved, mut time) = (BTreeSet::new(), 0);
+/// The logs that the cuts in a page of the cut log move, and the latest of their times and of their steady times.
+pub fn scan_cuts(page: &SpanPage) -> io::Result<(BTreeSet<Publisher>, u64, Option<u64>)> {
+    let (mut moved, mut time, mut steady) = (BTreeSet::new(), 0, None);
     for (_, data) in entries_of(page)?.iter().filter(|(_, data)| !data.is_empty()) {
         let entry = CutEntry::decode(data).map_err(invalid)?;
         moved.extend(entry.heads.iter().map(|&(slot, _)| log_in(slot)));
-        time = entry.time.max(time);
+        (time, steady) = (entry.time.max(time), entry.steady.max(steady));
     }
-    Ok((moved, time))
+    Ok((moved, time, steady))
 }
 
 fn entries_of(page: &SpanPage) -> io::Result<EntryRange> {

@@ -662,7 +662,7 @@ impl Role for LogServer {
         let known = self.cut_dispatcher.progress();
         let mut deadline = if is_adding { Instant::START } else { self.slow_peers.due() };
         if self.peers.is_confirmed() {
-            deadline = deadline.min(self.cut_dispatcher.poll(io, &mut self.replicas, &mut self.resting)?);
+            deadline = deadline.min(self.cut_dispatcher.poll(io, &mut self.replicas, &mut self.resting));
         }
         self.outlet.end_batch_at(self.cut_dispatcher.batch_end);
         let has_new_cut = self.cut_dispatcher.progress() != known;

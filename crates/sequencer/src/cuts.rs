@@ -35,15 +35,17 @@ pub struct CutEntry {
     /// Up to format 11, whether all writes were to be refused. It has no effect, and keeps its place.
     pub lagging: bool,
     /// What is expected of the sources from now on, if that has changed.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     pub expectations: Option<Expectations>,
     /// Whether it was stored in a format before 10.
     #[serde(skip)]
     pub is_earlier: bool,
     /// Says that it is of format 11 or later, which its encoding does not show. It is set until a cut has said so.
-    /// Fields are stored by position, so such an entry must have `expectations`.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default)]
     pub marks_11: bool,
+    /// The leader's [stopwatch](crate::stopwatch). A cluster's first cut has none, nor has any before format 13.
+    #[serde(default)]
+    pub steady: Option<u64>,
 }
 
 /// What a cut is the first of.
@@ -84,6 +86,9 @@ pub struct ProgramGaps {
     /// What its copies need to know of a tenant.
     #[serde(default, skip_serializing_if = "is_nobodys")]
     pub attempt: Attempt,
+    /// The steady time at which that failure was logged, unless that was before format 13.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failed_steady: Option<u64>,
 }
 
 fn is_nobodys(attempt: &Attempt) -> bool {
@@ -92,13 +97,14 @@ fn is_nobodys(attempt: &Attempt) -> bool {
 
 impl ProgramGaps {
     /// The `earlier` ones, and one that begins with a failure.
-    fn after(earlier: Option<ProgramGaps>, failure: Failure, time: u64) -> ProgramGaps {
+    fn after(earlier: Option<ProgramGaps>, failure: Failure, (time, steady): (u64, Option<u64>)) -> ProgramGaps {
         let (mut gaps, cut) = (earlier.as_ref().map(|it| it.gaps.clone()).unwrap_or_default(), failure.cut);
         // A program that fails again just where its gap ended has never recovered.
-        let failure = earlier.filter(|_| gaps.contains(cut.previous())).map_or((failure, time), |it| it.failure);
+        let lasting = earlier.filter(|_| gaps.contains(cut.previous()));
+        let (failure, failed_steady) = lasting.map_or(((failure, time), steady), |it| (it.failure, it.failed_steady));
         gaps.set(cut, true);
         let attempt = failure.0.tenant.as_ref().map(|_| Attempt { failed_at: cut, work: 0 }).unwrap_or_default();
-        ProgramGaps { gaps, failure, attempt }
+        ProgramGaps { gaps, failure, attempt, failed_steady }
     }
 
     /// Returns whether any is left.
@@ -117,7 +123,7 @@ pub struct Cuts {
     pub cut: Cut,
     /// The entry that made it.
     pub entry: EntryId,
-    /// In milliseconds since 1970. It never goes back.
+    /// In milliseconds since 1970. It never goes back, so it measures nothing: [`Cuts::steady`] does.
     pub time: u64,
     /// By slot. Those beyond its end have had no entry.
     pub heads: Vec<Head>,
@@ -138,7 +144,7 @@ pub struct Cuts {
     /// What is expected of the sources.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub expectations: Expectations,
-    /// For each of those, the time at which its position last moved, or else at which it came to be expected.
+    /// For each of those, the steady time at which its position last moved, or else at which it came to be expected.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub heard: BTreeMap<usize, u64>,
     /// The programs that have gaps of single tenants.
@@ -156,6 +162,12 @@ pub struct Cuts {
     /// The archives that follow the cluster, or have done so. The latest note is the last.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub archives: Vec<ArchiveNote>,
+    /// The latest steady time in an entry, if any has had one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub logged_steady: Option<u64>,
+    /// What that was when the epoch began.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub epoch_steady: Option<u64>,
 }
 
 fn is_zero(number: &u64) -> bool {
@@ -163,6 +175,16 @@ fn is_zero(number: &u64) -> bool {
 }
 
 impl Cuts {
+    /// Its [steady time](crate::stopwatch), which never goes back. Until one is logged it is the `time`, from which it then goes on.
+    pub fn steady(&self) -> u64 {
+        self.logged_steady.unwrap_or(self.time)
+    }
+
+    /// For how many milliseconds the last of some gaps has lasted, if it is open.
+    pub fn age_of(&self, failed: &ProgramGaps) -> u64 {
+        self.steady().saturating_sub(failed.failed_steady.unwrap_or(failed.failure.1))
+    }
+
     /// How far the log in a slot has come in the cut.
     pub fn head(&self, slot: usize) -> Head {
         self.heads.get(slot).copied().unwrap_or_default()
@@ -180,6 +202,7 @@ impl Cuts {
         self.cut = if self.epoch.is_some() { self.cut.next() } else { Cut(0) };
         let begins_epoch = matches!(entry.begins, Begins::Epoch(_));
         self.cause = None;
+        self.advance_steady(&entry);
         match entry.begins {
             Begins::Nothing => {}
             Begins::Alone(cause) => self.cause = Some(cause),
@@ -207,14 +230,14 @@ impl Cuts {
             }
         }
         self.time = self.time.max(entry.time);
+        let steady = self.steady();
         if let Some(expectations) = entry.expectations {
-            self.heard =
-                expectations.keys().map(|&slot| (slot, *self.heard.get(&slot).unwrap_or(&self.time))).collect();
+            self.heard = expectations.keys().map(|&slot| (slot, *self.heard.get(&slot).unwrap_or(&steady))).collect();
             self.expectations = expectations;
         }
         for (slot, head) in entry.heads {
             if head.position > self.head(slot).position {
-                self.heard.entry(slot).and_modify(|heard| *heard = self.time);
+                self.heard.entry(slot).and_modify(|heard| *heard = steady);
             }
             self.heads.resize(self.heads.len().max(slot + 1), Head::default());
             if head > self.heads[slot] || begins_epoch {
@@ -242,6 +265,16 @@ impl Cuts {
         Reply::Done
     }
 
+    fn advance_steady(&mut self, entry: &CutEntry) {
+        let Some(steady) = entry.steady.map(|steady| steady.max(self.steady())) else { return };
+        // The cluster may have been stopped before a new leader's first cut. Only the calendar tells, and facts have aged meanwhile.
+        if matches!(entry.begins, Begins::Branch(_) | Begins::Epoch(_)) {
+            let stopped = entry.time.saturating_sub(self.time).saturating_sub(steady - self.steady());
+            self.heard.values_mut().for_each(|heard| *heard = heard.saturating_sub(stopped));
+        }
+        self.logged_steady = Some(steady);
+    }
+
     fn require_catalog(&mut self, version: u64, effects: &mut Effects) {
         if version > self.required_catalog {
             self.emit_catalog(effects, Sign::Delete);
@@ -251,7 +284,7 @@ impl Cuts {
     }
 
     fn begin_gap(&mut self, program: ProgramId, mut failure: Failure, time: u64) {
-        let time = self.time.max(time);
+        let time = (self.time.max(time), self.logged_steady);
         if let Some(tenant) = failure.tenant.clone() {
             let tenants = self.failed_tenants.entry(program).or_default();
             for other in std::mem::take(&mut failure.others) {
@@ -272,6 +305,7 @@ impl Cuts {
     fn begin_epoch(&mut self, nonce: u64, time: u64) {
         let began = self.epoch.map_or(0, |before| before.began + 1).max(time);
         self.epoch = Some(Epoch { began, nonce });
+        self.epoch_steady = self.logged_steady;
         self.lineage = Lineage::default();
         self.floor = self.cut;
         self.failed.clear();
@@ -284,6 +318,7 @@ impl Cuts {
             Reply::Tip(Tip {
                 epoch,
                 cut: self.cut,
+                steady: self.steady(),
                 lineage: self.lineage.clone(),
                 last_earlier: self.last_earlier,
                 last_before_11: self.last_before_11(),
@@ -305,7 +340,7 @@ impl Cuts {
 
     /// The sources that have been silent for as long as they may be.
     pub fn stale(&self) -> impl Iterator<Item = SourceId> {
-        let silences = self.expectations.iter().zip(self.heard.values().map(|heard| self.time - heard));
+        let silences = self.expectations.iter().zip(self.heard.values().map(|heard| self.steady() - heard));
         silences.filter(|((_, expected), silence)| *silence >= expected.every).map(|((slot, _), _)| SourceId(slot - 1))
     }
 
@@ -361,8 +396,10 @@ impl Cuts {
     }
 
     fn emit_time(&self, effects: &mut Effects, sign: Sign) {
-        if self.epoch.is_some() {
-            emit(effects, TIME, sign, [self.time]);
+        match self.epoch.map(|_| self.logged_steady) {
+            Some(Some(steady)) => emit(effects, TIME, sign, [self.time, steady]),
+            Some(None) => emit(effects, TIME, sign, [self.time]),
+            None => {}
         }
         self.stale().for_each(|source| emit(effects, STALE, sign, [source.0 as u64]));
         if let Some(Cause { source, meta }) = &self.cause {
@@ -427,6 +464,30 @@ mod tests {
         assert_eq!(apply(Begins::Nothing, Cut(0)), ([false; 3], 0));
         assert_eq!(apply(Begins::Permit(program, 1, Cut(1)), Cut(0)), ([false, true, false], 1));
         assert_eq!(apply(Begins::Nothing, Cut(1)), ([true, true, false], 0));
+    }
+
+    #[test]
+    fn a_silence_goes_by_the_steady_time_and_by_the_calendar_only_across_a_stop() {
+        const HOUR: u64 = 3_600_000;
+        let is_stale_after = |later: &[(Begins, u64, u64)]| {
+            let expectations = Some([(1, crate::Expectation { every: 2000, has_heartbeats: false })].into());
+            let first = CutEntry { begins: Begins::Epoch(7), time: 9 * HOUR, expectations, ..CutEntry::default() };
+            let later = later.iter().cloned().map(|(begins, time, steady)| CutEntry {
+                begins,
+                time: 9 * HOUR + time,
+                steady: Some(9 * HOUR + steady),
+                ..CutEntry::default()
+            });
+            let mut cuts = Cuts::default();
+            for entry in [first].into_iter().chain(later) {
+                cuts.apply(entry, EntryId::default(), &mut Effects::default());
+            }
+            cuts.stale().eq([SourceId(0)])
+        };
+        assert!(!is_stale_after(&[(Begins::Nothing, HOUR, 10), (Begins::Nothing, 1999, 1999)]));
+        assert!(is_stale_after(&[(Begins::Nothing, HOUR, 10), (Begins::Nothing, 2000, 2000)]));
+        assert!(!is_stale_after(&[(Begins::Branch(BranchId(1)), 1999, 1500)]));
+        assert!(is_stale_after(&[(Begins::Branch(BranchId(1)), 2000, 10)]));
     }
 
     #[test]

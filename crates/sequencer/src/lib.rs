@@ -18,6 +18,7 @@ mod pace;
 pub mod positional;
 mod silence;
 mod stops;
+pub mod stopwatch;
 mod transit;
 
 use std::{collections::VecDeque, time::Duration};
@@ -35,7 +36,7 @@ pub use pace::Aim;
 use silence::Silence;
 pub use silence::{Expectation, Expectations};
 
-use self::{contention::Contention, pace::Pace, stops::Stops, transit::Transit};
+use self::{contention::Contention, pace::Pace, stops::Stops, stopwatch::Stopwatch, transit::Transit};
 
 /// So many ordinary cuts may be proposed and not yet applied. Beyond that, a slow disk makes cuts fewer and not later.
 const MAX_IN_FLIGHT: usize = 8;
@@ -65,6 +66,7 @@ pub struct Signals<F> {
 pub struct Sequencer {
     /// Those of the cut log's other servers.
     pub clocks: Clocks,
+    stopwatch: Stopwatch,
     /// The earliest catalog by which a gateway may serve, as far as this server's replica of the registry knows.
     pub required_catalog: u64,
     /// How far each source and the registry are known to have come, by slot.
@@ -96,6 +98,7 @@ impl Sequencer {
         let (pace, contention) = (Pace::new(aim, network, layout), Contention::new(network, layout));
         let mut sequencer = Sequencer {
             clocks: Clocks::default(),
+            stopwatch: Stopwatch::default(),
             required_catalog: 0,
             observed: Vec::new(),
             outdated: None,
@@ -217,9 +220,9 @@ impl Sequencer {
     ) -> CutEntry {
         let has_branch = cuts.has_branch_of(term);
         assert!(has_branch || self.in_flight(cuts, term) == 0, "an epoch or a term begins once");
-        let mut time = self.clocks.time(io.now(), own_clock(io));
+        let (mut time, mut steady) = (self.clocks.time(io.now(), own_clock(io)), self.stopwatch.read(io.now()));
         if cuts.epoch.is_none() || self.must_end_epoch(cuts) {
-            return CutEntry { begins: Begins::Epoch(io.random()), time, ..CutEntry::default() };
+            return CutEntry { begins: Begins::Epoch(io.random()), time, steady, ..CutEntry::default() };
         }
         assert!((cuts.floor..=cuts.cut).contains(&floor), "the floor rises, and only to a cut that has been taken");
         // A tenant's return may take a load, in which no other has a turn. So its cut has no writes, and they go before the next return.
@@ -232,21 +235,18 @@ impl Sequencer {
         };
         if matches!(begins, Begins::TenantRecovery(..)) && !heads.is_empty() {
             // The time waits with them, or their sources might seem stale.
-            (heads, time) = (Vec::new(), time.min(cuts.time + 1));
+            (heads, time, steady) = (Vec::new(), time.min(cuts.time + 1), steady.min(Some(cuts.steady() + 1)));
         }
-        let marks_11 = cuts.first_in_11.is_none();
         CutEntry {
             begins,
             time,
             heads,
             floor,
             lagging: false,
-            expectations: self
-                .silence
-                .change(&cuts.expectations)
-                .or_else(|| marks_11.then(|| cuts.expectations.clone())),
+            expectations: self.silence.change(&cuts.expectations),
             is_earlier: false,
-            marks_11,
+            marks_11: cuts.first_in_11.is_none(),
+            steady,
         }
     }
 
@@ -259,8 +259,9 @@ impl Sequencer {
         self.ordinary.drain(..self.ordinary.len().saturating_sub(MAX_IN_FLIGHT));
     }
 
-    /// Forgets the stops that the latest cut has reached. Every replica is to call it.
-    pub fn trim(&mut self, cuts: &Cuts) {
+    /// Takes note of the latest cut, and forgets the stops that it has reached. Every replica is to call it.
+    pub fn follow(&mut self, now: Instant, cuts: &Cuts) {
+        self.stopwatch.follow(now, cuts, self.proposed.term);
         self.stops.trim(|slot| cuts.head(slot).position);
     }
 
@@ -281,7 +282,7 @@ impl Sequencer {
                 return self.stops.due();
             }
             let time = self.clocks.time(io.now(), own_clock(io));
-            let mut entry = CutEntry { time, ..CutEntry::default() };
+            let mut entry = CutEntry { time, steady: self.stopwatch.read(io.now()), ..CutEntry::default() };
             // Rules may read the time in seconds, so a new second gets a cut of its own before one that names a cause.
             if note.is_none() || entry.time / 1000 <= cuts.time.max(self.proposed_time) / 1000 {
                 if let Some(note) = note {

@@ -60,7 +60,8 @@ impl From<Cuts4> for Cuts {
 impl From<Cuts5> for Cuts {
     fn from(Cuts5(earlier, failed): Cuts5) -> Self {
         let failed = failed.into_iter().map(|(program, (gaps, failure, time))| {
-            (program, cuts::ProgramGaps { attempt: Default::default(), gaps, failure: (failure.into(), time) })
+            let failure = (failure.into(), time);
+            (program, cuts::ProgramGaps { attempt: Default::default(), gaps, failure, failed_steady: None })
         });
         Cuts { failed: failed.collect(), ..earlier.into() }
     }
@@ -116,6 +117,6 @@ impl From<CutEntry> for cuts::CutEntry {
             Begins::Fence(program, failure, id) => cuts::Begins::Fence(program, failure.into(), id),
         };
         let heads = heads.into_iter().map(|(slot, head)| (slot, head.into())).collect();
-        cuts::CutEntry { begins, time, heads, floor, lagging, expectations: None, is_earlier: true, marks_11: false }
+        cuts::CutEntry { begins, time, heads, floor, lagging, is_earlier: true, ..cuts::CutEntry::default() }
     }
 }

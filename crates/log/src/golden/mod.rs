@@ -253,6 +253,7 @@ fn cuts(format: u32) -> Vec<CutEntry> {
             expectations: None,
             is_earlier: false,
             marks_11: false,
+            steady: None,
         },
         CutEntry { begins: Begins::Branch(BranchId(u64::MAX - 2)), time: EPOCH.began + 36, ..CutEntry::default() },
         CutEntry { begins: Begins::Failure(ProgramId(300), failure), ..CutEntry::default() },
@@ -282,9 +283,25 @@ fn cuts(format: u32) -> Vec<CutEntry> {
             gaps: 1,
             hold: Duration::from_hours(1),
             standing: Standing::Continues,
+            steady: None,
+            endpoint: None,
+            cluster: None,
+            record: None,
+            aliases: Vec::new(),
         };
-        let changes = [ArchiveChange::Forget("/gone".into()), ArchiveChange::Note(note)];
-        cuts.extend(changes.map(|change| CutEntry { begins: Begins::Archive(change.into()), ..CutEntry::default() }));
+        let noting = |change: ArchiveChange| CutEntry { begins: Begins::Archive(change.into()), ..CutEntry::default() };
+        cuts.extend([ArchiveChange::Forget("/gone".into()), ArchiveChange::Note(note.clone())].map(noting));
+        if format >= 13 {
+            let note = ArchiveNote {
+                steady: Some(EPOCH.began + 7),
+                endpoint: Some("http://store".into()),
+                cluster: Some(cutwater_protocol::ClusterId(300)),
+                record: Some((300, Some(u64::MAX - 7))),
+                aliases: vec![("/other".into(), None)],
+                ..note
+            };
+            cuts.push(CutEntry { steady: Some(EPOCH.began + 300), ..noting(ArchiveChange::Note(note)) });
+        }
     }
     cuts
 }

@@ -80,7 +80,7 @@ fn archive(cluster: &mut Cluster, after: Point, tip: &Tip) -> (Vec<SpanPage>, Po
         let reply = ask(cluster, Request::Span(Span { log, after: after.cut, through, token }));
         let Reply::Span(page) = reply else { panic!("the floor has not waited for the archive: {reply:?}") };
         if log == Publisher::Cuts {
-            let (more, time) = scan_cuts(&page).unwrap();
+            let (more, time, _) = scan_cuts(&page).unwrap();
             moved.extend(more);
             through.time = through.time.max(time);
         }
@@ -91,7 +91,22 @@ fn archive(cluster: &mut Cluster, after: Point, tip: &Tip) -> (Vec<SpanPage>, Po
         pages.push(page);
     }
     let (name, hold, standing) = ("archive".to_owned(), Duration::from_secs(3600), Standing::Continues);
-    let note = ArchiveNote { id: 1, name, exists: true, last: through, complete_through: 0, gaps: 0, hold, standing };
+    let Reply::Archives(known) = ask(cluster, Request::Archives(None)) else { panic!("no archives") };
+    let note = ArchiveNote {
+        id: 1,
+        name,
+        exists: true,
+        last: through,
+        complete_through: 0,
+        gaps: 0,
+        hold,
+        standing,
+        steady: Some(tip.steady),
+        endpoint: None,
+        cluster: Some(known.cluster),
+        record: None,
+        aliases: Vec::new(),
+    };
     while !matches!(
         ask(cluster, Request::Archives(Some(ArchiveChange::Note(note.clone())))),
         Reply::Archives(archives) if archives.notes == [note.clone()]

@@ -73,7 +73,7 @@ pub struct ArchiveNote {
     pub exists: bool,
     /// Its last cut.
     pub last: Point,
-    /// A restore from it would have every write up to this time, in milliseconds since 1970.
+    /// A restore from it would have every write up to this steady time.
     pub complete_through: u64,
     /// How many gaps it has had.
     pub gaps: u64,
@@ -81,6 +81,41 @@ pub struct ArchiveNote {
     pub hold: Duration,
     /// Whether this cluster may add to it.
     pub standing: Standing,
+    /// The steady time of its last cut. A note from before format 13 lacks this, and all that follows.
+    #[serde(default)]
+    pub steady: Option<u64>,
+    /// Which store has it, if its URL leaves that open.
+    #[serde(default)]
+    pub endpoint: Option<String>,
+    /// The cluster that it is meant for. Another may have come to have that one's address.
+    #[serde(default)]
+    pub cluster: Option<ClusterId>,
+    /// The number and the writer of a record. A copy of the archive has the same id, but has gone on with other records.
+    #[serde(default)]
+    pub record: Option<(u64, Option<u64>)>,
+    /// Other notes' places that are this very archive, as one folder may have several paths.
+    #[serde(default)]
+    pub aliases: Vec<Place>,
+}
+
+/// An archive's name and endpoint.
+pub type Place = (String, Option<String>);
+
+impl ArchiveNote {
+    /// Where it is.
+    pub fn place(&self) -> Place {
+        (self.name.clone(), self.endpoint.clone())
+    }
+
+    /// The steady time of its last cut, which before format 13 is that cut's time.
+    pub fn last_steady(&self) -> u64 {
+        self.steady.unwrap_or(self.last.time)
+    }
+
+    fn replaces(&self, old: &ArchiveNote) -> bool {
+        let is_alias = old.record.is_none() || self.aliases.contains(&old.place());
+        old.place() == self.place() || old.id == self.id && is_alias
+    }
 }
 
 /// What a cluster is to an archive.
@@ -97,9 +132,9 @@ pub enum Standing {
 /// A change of the cut log's notes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ArchiveChange {
-    /// It replaces any with its id or its name.
+    /// It replaces any of the same archive, and any with its place.
     Note(ArchiveNote),
-    /// Drops the note with this name.
+    /// Drops the notes with this name.
     Forget(String),
 }
 
@@ -110,14 +145,21 @@ impl ArchiveChange {
         name
     }
 
+    /// Whether a cluster is to make it.
+    pub fn is_for(&self, cluster: ClusterId) -> bool {
+        !matches!(self, ArchiveChange::Note(note) if note.cluster != Some(cluster))
+    }
+
     /// Makes it. A note that is late takes nothing back.
     pub fn apply(self, notes: &mut Vec<ArchiveNote>) {
         let ArchiveChange::Note(note) = self else { return notes.retain(|old| old.name != self.name()) };
         let continues = |it: &ArchiveNote| (it.id, it.standing) == (note.id, Standing::Continues);
-        if continues(&note) && notes.iter().any(|old| continues(old) && old.last.cut > note.last.cut) {
+        if continues(&note)
+            && notes.iter().any(|old| continues(old) && note.replaces(old) && old.last.cut > note.last.cut)
+        {
             return;
         }
-        notes.retain(|old| old.id != note.id && old.name != note.name);
+        notes.retain(|old| !note.replaces(old));
         notes.drain(..notes.len().saturating_sub(MAX_ARCHIVES - 1));
         notes.push(note);
     }
@@ -130,6 +172,8 @@ pub struct Archives {
     pub cluster: ClusterId,
     /// That of the latest cut.
     pub time: u64,
+    /// The steady time at which its epoch began.
+    pub began: u64,
     /// The floor.
     pub floor: Cut,
     /// As of the latest cut. A change is in a later one, unless it is lost with its leader.

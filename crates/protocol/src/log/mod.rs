@@ -376,6 +376,8 @@ pub struct Tip {
     pub epoch: Epoch,
     /// The cut.
     pub cut: Cut,
+    /// Its steady time: milliseconds that go by at the same rate whatever is done to the clocks.
+    pub steady: u64,
     /// The branches of all cuts of the epoch, even of those below the floor.
     pub lineage: Lineage,
     /// The last cut that was taken in a format before 10, if any was. Up to there, a negated `range` was served with another meaning.

@@ -27,6 +27,8 @@ pub struct Status {
     pub cut: Cut,
     /// When it was taken, in milliseconds since 1970.
     pub time: u64,
+    /// Its steady time.
+    pub steady: u64,
     /// The floor.
     pub floor: Cut,
     /// The copies of programs and of query evaluators that the floor has to wait for.
@@ -43,6 +45,10 @@ pub struct Status {
     /// The same for the gaps of single tenants.
     #[serde(default)]
     pub tenant_failures: BTreeMap<ProgramId, Vec<(Failure, u64)>>,
+    /// For how many milliseconds each of the `failures` has lasted.
+    pub failure_ages: BTreeMap<ProgramId, u64>,
+    /// The same for the oldest of each program's `tenant_failures`.
+    pub tenant_failure_ages: BTreeMap<ProgramId, u64>,
     /// Each program's own gaps for all that end above the floor, whether they are open or not.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub gaps: BTreeMap<ProgramId, Gaps>,

@@ -142,7 +142,7 @@ pub struct Acknowledged {
     pub cursor: (Epoch, Cut),
     /// The registry's position at that cut; 0 if the cut is below the floor.
     pub position: Position,
-    /// The cut's time.
+    /// The cut's steady time.
     pub time: u64,
     /// The reader has had only progress after this cut.
     pub unchanged_since: Cut,

@@ -98,8 +98,12 @@ async fn read(app: &AppState, span: Span) -> Result<SpanPage, Refusal> {
 
 /// For the status.
 pub(super) fn describe_archives(status: &log::Status) -> Vec<Archive> {
+    let is_ambiguous = |name| status.archives.iter().filter(|it| it.name == name).count() > 1;
     let describe = |note: &ArchiveNote| Archive {
-        url: note.name.clone(),
+        url: match &note.endpoint {
+            Some(endpoint) if is_ambiguous(note.name.clone()) => format!("{} (at {endpoint})", note.name),
+            _ => note.name.clone(),
+        },
         state: match note.standing {
             Standing::Continues => ArchiveState::Following,
             Standing::Replaced => ArchiveState::Replaced,
@@ -107,7 +111,7 @@ pub(super) fn describe_archives(status: &log::Status) -> Vec<Archive> {
         },
         cut: note.last.cut.0,
         time: format_time(note.last.time),
-        lag_ms: status.time.saturating_sub(note.complete_through),
+        lag_ms: status.steady.saturating_sub(note.complete_through),
         gaps: note.gaps,
     };
     let mut archives = Vec::from_iter(status.archives.iter().map(describe));

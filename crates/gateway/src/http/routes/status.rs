@@ -160,7 +160,7 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
         (id, described)
     };
     let mut nodes: Nodes = layout.iter().map(node).collect();
-    // For each program that is in a gap, for how many milliseconds. Its copies' lag says that too, while `time` stands still.
+    // For each program that is in a gap, for how many milliseconds.
     let (mut programs, mut gaps) = (Programs::new(), BTreeMap::new());
     let behind_tenants = network.behind_tenants(|id| status.tenant_failures.contains_key(&id));
     for (&id, program) in &network.programs {
@@ -168,13 +168,15 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
         let failure = status.failures.get(&id);
         let inputs = program.inputs.iter().flat_map(|(_, outputs)| outputs);
         let waits = inputs.filter_map(|output| Some((output.publisher, *gaps.get(&output.publisher)?)));
-        let waits = waits.chain(behind_tenants.get(&id).filter(|gap| gap.0 == GapScope::All).map(|&(_, cause)| {
-            let since = status.tenant_failures[&cause].iter().map(|&(_, since)| since).min().unwrap_or(status.time);
-            (Publisher::Program(cause), status.time.saturating_sub(since))
-        }));
+        let waits = waits.chain(
+            behind_tenants
+                .get(&id)
+                .filter(|gap| gap.0 == GapScope::All)
+                .map(|&(_, cause)| (Publisher::Program(cause), status.tenant_failure_ages[&cause])),
+        );
         // Within a gap the copies report cut after cut, but have no rows for any since it began.
         let lag = copies.iter().filter_map(|copy| nodes.get(copy)?.lag_ms).min().unwrap_or(0);
-        let own = failure.map(|&(_, since)| (Publisher::Program(id), status.time.saturating_sub(since).max(lag)));
+        let own = status.failure_ages.get(&id).map(|&age| (Publisher::Program(id), age.max(lag)));
         if let Some((cause, lasted)) = own.or(waits.min_by_key(|&(_, lasted)| Reverse(lasted))) {
             gaps.insert(Publisher::Program(id), lasted);
             let input = name_of(catalog, cause).filter(|_| failure.is_none());
@@ -459,24 +461,7 @@ mod tests {
             Some(NodeStatus { report, age: Duration::from_secs(age), lag: Duration::from_secs(lag), cost: 0 })
         };
         let nodes = layout.iter().map(|(id, node)| (id, reported(node))).collect();
-        let (floor, floor_holders, seal_is_overdue) = (cut, Vec::new(), false);
-        let reported = log::Status {
-            archives: Vec::new(),
-            stale: Vec::new(),
-            tenant_failures: Default::default(),
-            gaps: BTreeMap::new(),
-            epoch,
-            cut,
-            time: 0,
-            floor,
-            floor_holders,
-            seal_is_overdue,
-            throttles: Default::default(),
-            hosts: BTreeMap::new(),
-            retention: Duration::ZERO,
-            failures: Default::default(),
-            nodes,
-        };
+        let reported = log::Status { epoch, cut, floor: cut, nodes, ..log::Status::default() };
         let describe =
             |ViewStatus { view, pace, .. }| format!("{} {:?} {:?}", view.name, pace.lag_ms, pace.held_back_by);
         describe_cluster(&Catalog::first(network, layout), &reported).views.into_iter().map(describe).collect()

@@ -76,7 +76,7 @@ impl Ack {
     /// What the registry is asked. It needs its own position at the cut, to tell which queries there were.
     fn into_request(self, cuts: &Cuts, cut: Cut) -> log::Request {
         let (Ack { tenant, cursor, target }, epoch) = (self, cuts.epoch());
-        let (position, time) = cuts.follower.at(cut).map_or((Position(0), 0), |it| (it.registry(), it.time));
+        let (position, time) = cuts.follower.at(cut).map_or((Position(0), 0), |it| (it.registry(), it.steady));
         match target {
             AckTarget::Queries(names, _) => {
                 let cursor = (epoch, cut, cursor.behind());

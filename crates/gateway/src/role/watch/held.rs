@@ -24,7 +24,7 @@ impl WatchState {
     /// The same, if the floor has not passed that, and is `due` not far beyond it.
     pub(super) fn released_before(&self, due: Cut, retention: Duration, cuts: &Cuts) -> Option<Cut> {
         let cut = self.next_released(cuts)?;
-        let overdue = Duration::from_millis(cuts.follower.at(due)?.time.saturating_sub(cuts.follower.at(cut)?.time));
+        let overdue = cuts.follower.at(due)?.since(&*cuts.follower.at(cut)?);
         ((cuts.follower.floor()..due).contains(&cut) && overdue <= retention * RELEASED_RETENTIONS).then_some(cut)
     }
 
@@ -34,7 +34,7 @@ impl WatchState {
         let passed_since = reader.passed_since.map_or(diff.after, |since| since.min(diff.after));
         let pin = |cut| {
             let (cursor, vector) = ((cuts.epoch(), cut), cuts.follower.at(cut)?);
-            let (position, time) = (vector.registry(), vector.time);
+            let (position, time) = (vector.registry(), vector.steady);
             Some(Acknowledged { cursor, position, time, unchanged_since: cut, behind: Default::default() })
         };
         // The reader has had no time to acknowledge an event that came from below the floor.

@@ -4,7 +4,7 @@ mod cursors;
 
 use std::{
     sync::Arc,
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::{Duration, UNIX_EPOCH},
 };
 
 use axum::{
@@ -369,9 +369,12 @@ pub(super) async fn summaries(app: &AppState, tenant: Option<&str>) -> Result<Ve
     Ok(all)
 }
 
-pub(super) fn lag(summary: &Summary) -> Duration {
-    let time = summary.acked.map_or(summary.created.1, |acked| acked.time);
-    SystemTime::now().duration_since(UNIX_EPOCH + Duration::from_millis(time)).unwrap_or_default()
+/// The age of its acknowledged cut at a steady time, or else its own.
+pub(super) fn lag(summary: &Summary, steady: u64) -> Duration {
+    match summary.acked {
+        Some(acked) => Duration::from_millis(steady.saturating_sub(acked.time)),
+        None => (UNIX_EPOCH + Duration::from_millis(summary.created.1)).elapsed().unwrap_or_default(),
+    }
 }
 
 async fn describe_all(app: Arc<AppState>, account: &Account, tenant: Option<String>) -> Result<Response, HttpError> {
@@ -395,7 +398,7 @@ fn describe(app: &AppState, tip: &Tip, summary: Summary) -> SubscriptionState {
             .map(|[sent, _]| sent.to_string())
             .or_else(|| summary.acked.map(|acked| cursor((acked.cursor.0, acked.unchanged_since), acked.behind[0]))),
         resnapshot: summary.snapshot_order.is_some(),
-        lag_ms: lag(&summary).as_millis() as u64,
+        lag_ms: lag(&summary, tip.steady).as_millis() as u64,
         lease: summary.lease.filter(|_| summary.is_leased),
         tenant: Some(summary.name.0).filter(|tenant| tenant != Shard::OPERATOR),
         name: summary.name.1,
