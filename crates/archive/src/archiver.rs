@@ -9,16 +9,16 @@ use std::{
     process,
     sync::mpsc::{self, Receiver},
     thread::{self, JoinHandle},
-    time::{Duration, Instant, UNIX_EPOCH},
+    time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cutwater_client::{Client, ErrorCode};
 use cutwater_protocol::{
     ClusterId, Cut, format_time,
     log::{
         Tip,
-        archive::{ArchiveChange, ArchiveNote, Archives, Point, Standing},
+        archive::{ArchiveChange, ArchiveNote, Archives, Place, Point, Standing},
     },
 };
 use signal_hook::{
@@ -31,7 +31,9 @@ use crate::{
     backups::{Draft, Manifest},
     chain::{Head, Kind, Record, Run, remember},
     cluster::Cluster,
-    object::Writer,
+    holes::Hole,
+    object::{Damage, Writer},
+    pruning::Pruner,
     store::{StoreError, name_of},
 };
 
@@ -43,6 +45,10 @@ const SHORT_INTERVAL: Duration = Duration::from_millis(200);
 const IDLE_MILLISECONDS: u64 = 2000;
 /// A standby takes over once the chain is so many behind the cluster.
 const TAKEOVER_MILLISECONDS: u64 = 4000;
+/// It looks after every so many records whether a restore has asked for a pause, and ignores what was asked the second number before.
+const PAUSE_RECORDS: [u64; 2] = [4, 60];
+/// For how long it then adds nothing.
+const PAUSE: Duration = Duration::from_secs(30);
 /// A record has at most so many cuts.
 const RECORD_CUTS: u64 = 4096;
 /// The pause after a backup has failed doubles from the first of these to the second.
@@ -102,17 +108,20 @@ pub fn forget(client: Client, url: &str) -> Result<()> {
     let known = Vec::from_iter(cluster.ask(None)?.0.notes.into_iter().map(|note| note.name));
     let has = if known.is_empty() { "none".to_owned() } else { known.join(", ") };
     ensure!(known.contains(&name), "the cluster knows no archive {name}; it has {has}");
-    settle(&cluster, ArchiveChange::Forget(name.clone()), |notes| notes.iter().all(|note| note.name != name))
+    settle(&cluster, ArchiveChange::Forget(name.clone()), |it| it.notes.iter().all(|note| note.name != name)).map(drop)
 }
 
-/// Repeats a change until the cut log's notes show it.
-fn settle(cluster: &Cluster, change: ArchiveChange, is_made: impl Fn(&[ArchiveNote]) -> bool) -> Result<()> {
+/// Repeats a change until the cut log's notes show it, and gives those.
+fn settle(cluster: &Cluster, change: ArchiveChange, is_made: impl Fn(&Archives) -> bool) -> Result<Archives> {
     let began = Instant::now();
-    while !is_made(&cluster.ask(Some(change.clone()))?.0.notes) {
+    loop {
+        let (archives, _) = cluster.ask(Some(change.clone()))?;
+        if is_made(&archives) {
+            return Ok(archives);
+        }
         ensure!(began.elapsed() < NOTE_TIMEOUT, "no cut has noted the change. An archiver may still be running");
         thread::sleep(SHORT_INTERVAL);
     }
-    Ok(())
 }
 
 fn on_signal() -> Result<Receiver<()>> {
@@ -169,11 +178,15 @@ struct Archiver {
     id: Option<u64>,
     /// Whether both the store and the cluster have served it.
     has_worked: bool,
+    /// Whether it has looked for holes, and any that it has found is in the chain.
+    is_checked: bool,
     is_standing_by: bool,
+    /// The last pause that it has made for a restore: the record at which that was asked for, and its end.
+    pause: Option<(u64, Instant)>,
     /// While it has written the last record, as far as it knows: that, and the latest backup of its run.
     active: Option<(Record, Option<Manifest>)>,
     backup: BackupJob,
-    pruning: Option<JoinHandle<()>>,
+    pruner: Option<Pruner>,
 }
 
 enum BackupJob {
@@ -197,15 +210,17 @@ impl Archiver {
     fn new(cluster: Cluster, archive: Archive, options: Options) -> Archiver {
         let (id, backup) = (Some(fastrand::u64(..)), BackupJob::idle());
         Archiver {
+            pruner: options.keep.map(Pruner::new),
             cluster,
             archive,
             options,
             id,
             has_worked: false,
+            is_checked: false,
             is_standing_by: false,
+            pause: None,
             active: None,
             backup,
-            pruning: None,
         }
     }
 
@@ -225,10 +240,10 @@ impl Archiver {
         };
         let (archives, tip) = self.cluster.ask(None)?;
         self.has_worked = true;
-        let Some(head) = head else {
+        let Some(mut head) = head else {
             let name = self.archive.name();
             ensure!(
-                !archives.notes.iter().any(|note| note.name == name && note.exists),
+                !archives.notes.iter().any(|note| note.place() == self.place() && note.exists),
                 "{name} is empty, though the cluster has been archived there. Mount it again, or run `cutwater archive --to {name} \
                  --forget` to have a new archive begin"
             );
@@ -245,21 +260,39 @@ impl Archiver {
             }
             Verdict::Succeed if !is_damaged => return self.begin_run(Some((head, 0)), &archives, &tip),
             Verdict::BeginAnew if !is_damaged => return self.begin_run(Some((head, 1)), &archives, &tip),
-            _ => return Err(self.refuse(&head, verdict, &archives)?.into()),
+            _ => return self.refuse(&head, verdict, &archives).map(|()| Duration::ZERO),
         }
-        let age = archives.time.saturating_sub(head.record.last.time);
+        if !is_ending && self.pause.is_some_and(|(_, end)| Instant::now() < end) {
+            return Ok(INTERVAL);
+        }
+        let age = tip.steady.saturating_sub(head.record.steady());
         if head.record.writer.is_some() && head.record.writer != self.id && !is_ending && age < TAKEOVER_MILLISECONDS {
             if !std::mem::replace(&mut self.is_standing_by, true) {
                 tracing::info!("standing by, as another archiver has just added to the archive");
             }
             return Ok(INTERVAL);
         }
+        self.pruner.iter_mut().for_each(|pruner| pruner.poll(&self.archive, archives.time));
+        let has_hole = active.is_none() && !is_ending && self.mark_hole(&mut head.record)?;
         let backup = match active {
             Some((_, backup)) => backup,
             None => self.archive.latest_backup(&head.record)?,
         };
-        let is_due = is_ending || age >= IDLE_MILLISECONDS || matches!(self.backup, BackupJob::Taken(_));
+        let is_due = is_ending || has_hole || age >= IDLE_MILLISECONDS || matches!(self.backup, BackupJob::Taken(_));
         self.extend_run(head, backup, is_due, (&archives, &tip))
+    }
+
+    /// Looks for a hole, unless it has. If there is one, it has the run go on from the last record as one without a backup.
+    fn mark_hole(&mut self, last: &mut Record) -> Result<bool> {
+        let hole = if self.is_checked { None } else { self.archive.find_hole(last)? };
+        self.is_checked = hole.is_none();
+        let Some(Hole { damage, complete_through }) = hole else { return Ok(false) };
+        let what = if complete_through.is_some() { "has a gap until its next backup" } else { "needs another backup" };
+        tracing::warn!("the archive {what}, as {damage}");
+        last.run.after_steady = Some(complete_through.unwrap_or(last.steady()));
+        last.run.gaps += u64::from(complete_through.is_some());
+        last.run.backups_from = last.number + 1;
+        Ok(true)
     }
 
     /// Adds the next cuts, if they have entries or are due anyway.
@@ -284,6 +317,7 @@ impl Archiver {
                 };
             }
         };
+        let steady = copied.steady.max(record.logged_steady);
         if cut > record.last.cut && (copied.has_entries || is_due) {
             let bytes = record.bytes + body.bytes();
             record = Record {
@@ -292,21 +326,27 @@ impl Archiver {
                 kind: Kind::Cuts,
                 last: copied.last,
                 bytes,
+                logged_steady: steady,
                 ..record
             };
             if !self.append(&record, body)? {
                 return Ok(SHORT_INTERVAL);
             }
+            self.heed_restore(&record)?;
+        } else if record.number < record.run.backups_from {
+            // No record has the mark of its hole yet.
+            return Ok(INTERVAL);
         }
         if self.publish_backup(&record, tip)? {
             backup = self.archive.latest_backup(&record)?;
-            self.begin_pruning(record.last.time);
+            self.pruner.iter_mut().for_each(Pruner::hasten);
         }
         if backup.as_ref().is_none_or(|it| it.is_outdated(&record, self.options.keep)) {
             self.begin_backup(&record);
         }
-        let complete_through = if backup.is_some() { copied.last.time } else { record.run.after_time };
-        let note = self.note(&record, complete_through, Standing::Continues);
+        let complete_through =
+            if backup.is_some() { steady.unwrap_or(copied.last.time) } else { record.run.complete_through() };
+        let note = self.note(&record, complete_through, Standing::Continues, archives)?;
         let awaits_backup = backup.is_none() && !matches!(self.backup, BackupJob::Idle { .. });
         self.active = Some((record, backup)).filter(|(record, _)| record.writer == self.id);
         self.cluster.ask(Some(ArchiveChange::Note(note)))?;
@@ -319,23 +359,54 @@ impl Archiver {
         })
     }
 
+    /// A restore from afar would lose every race for the next record, so it may ask for a pause.
+    fn heed_restore(&mut self, last: &Record) -> Result<()> {
+        let [every, within] = PAUSE_RECORDS;
+        if last.number.is_multiple_of(every)
+            && let Some(asked) = self.archive.pause_asked_at()?
+            && asked >= last.run.number.max(last.number.saturating_sub(within))
+            && self.pause.is_none_or(|(earlier, _)| earlier < asked)
+        {
+            tracing::warn!("adding nothing for {PAUSE:?}, as the archive is being restored");
+            self.pause = Some((asked, Instant::now() + PAUSE));
+        }
+        Ok(())
+    }
+
     /// Begins a run at the tip. If the chain has a head, that comes with how many gaps this adds.
     fn begin_run(&mut self, head: Option<(Head, u64)>, archives: &Archives, tip: &Tip) -> Result<Duration> {
         let (cluster, time) = (archives.cluster, archives.time);
         let last = Point { epoch: tip.epoch, cut: tip.cut, branch: tip.lineage.branch_at(tip.cut), time };
-        let run = Run { number: 0, cluster, former: Vec::new(), after_time: tip.epoch.began.min(time), gaps: 0 };
+        let run = Run {
+            number: 0,
+            cluster,
+            former: Vec::new(),
+            after_time: tip.epoch.began.min(time),
+            after_steady: Some(archives.began),
+            gaps: 0,
+            backups_from: 0,
+        };
+        let (archive, logged_steady) = (fastrand::u64(..), Some(tip.steady));
         let mut record =
-            Record { archive: fastrand::u64(..), number: 0, writer: self.id, kind: Kind::Begins, run, last, bytes: 0 };
+            Record { archive, number: 0, writer: self.id, kind: Kind::Begins, run, last, bytes: 0, logged_steady };
         if let Some((Head { number, record: before }, gaps)) = &head {
-            let mut former = before.run.former.clone();
-            remember(&mut former, before.run.cluster);
-            former.retain(|&it| it != cluster);
-            let after_time = self.archive.latest_backup(before)?.map_or(before.run.after_time, |_| before.last.time);
-            let run = Run { number: number + 1, cluster, former, after_time, gaps: before.run.gaps + gaps };
-            record = Record { archive: before.archive, number: number + 1, run, bytes: before.bytes, ..record };
+            let run = &mut record.run;
+            run.former = before.run.former.clone();
+            remember(&mut run.former, before.run.cluster);
+            run.former.retain(|&it| it != cluster);
+            let (after_time, after_steady) = match self.archive.latest_backup(before)? {
+                Some(_) => (before.last.time, before.steady()),
+                None => (before.run.after_time, before.run.complete_through()),
+            };
+            if before.run.cluster == cluster {
+                run.after_steady = Some(after_steady.min(tip.steady));
+            }
+            (run.number, run.after_time, run.gaps) = (number + 1, after_time, before.run.gaps + gaps);
+            record = Record { archive: before.archive, number: number + 1, bytes: before.bytes, ..record };
         }
-        // The floor must wait from now on, however long the store takes.
-        let note = self.note(&record, record.run.after_time, Standing::Continues);
+        // The floor must wait from now on, however long the store takes. Another archiver may yet come first with this record.
+        let mut note = self.note(&record, record.run.complete_through(), Standing::Continues, archives)?;
+        note.record = head.as_ref().map(|(head, _)| (head.record.number, head.record.writer));
         self.cluster.ask(Some(ArchiveChange::Note(ArchiveNote { exists: head.is_some(), ..note })))?;
         if self.append(&record, Writer::new(&self.archive.store, record.number))? {
             if head.is_some_and(|(_, gaps)| gaps > 0) {
@@ -357,36 +428,66 @@ impl Archiver {
         Ok(is_added)
     }
 
-    fn note(&self, record: &Record, complete_through: u64, standing: Standing) -> ArchiveNote {
-        let (name, hold) = (self.archive.name().to_owned(), self.options.hold);
-        ArchiveNote {
+    fn place(&self) -> Place {
+        (self.archive.name().to_owned(), self.archive.store.endpoint.clone())
+    }
+
+    fn note(
+        &self,
+        record: &Record,
+        complete_through: u64,
+        standing: Standing,
+        known: &Archives,
+    ) -> Result<ArchiveNote> {
+        let mut aliases = Vec::new();
+        for other in known.notes.iter().filter(|it| it.id == record.archive && it.place() != self.place()) {
+            let Some((number, writer)) = other.record else { continue };
+            match self.archive.header(number) {
+                Ok(own) => aliases.extend((own.header.writer == writer).then(|| other.place())),
+                Err(error) => _ = error.downcast::<Damage>()?,
+            }
+        }
+        let (name, endpoint) = self.place();
+        Ok(ArchiveNote {
             id: record.archive,
             name,
             exists: true,
             last: record.last,
             complete_through,
             gaps: record.run.gaps,
-            hold,
+            hold: self.options.hold,
             standing,
-        }
+            steady: Some(record.steady()),
+            endpoint,
+            cluster: Some(known.cluster),
+            record: Some((record.number, record.writer)),
+            aliases,
+        })
     }
 
-    /// Tells the cluster why it may add nothing, so that its status says so. Gives the same for this archiver's user.
-    fn refuse(&self, Head { number, record }: &Head, verdict: Verdict, archives: &Archives) -> Result<Fatal> {
+    /// Tells the cluster why it may add nothing, so that its status says so, and fails with the same for this archiver's user.
+    /// Returns only if the verdict is out of date: a cluster may be long in answering, and be restored meanwhile.
+    fn refuse(&self, Head { number, record }: &Head, verdict: Verdict, archives: &Archives) -> Result<()> {
+        let is_same = |now: Head| (now.record.run.number, &now.record.kind) == (record.run.number, &record.kind);
+        if !self.archive.head()?.is_some_and(is_same) {
+            return Ok(());
+        }
         let (name, time) = (self.archive.name(), format_time(record.last.time));
         let anyway =
             format!("To archive this cluster there all the same, after a gap, add `--continue-after {number}`");
         let Verdict::Refuse(standing) = verdict else {
-            return Ok(Fatal(format!(
-                "the last record of {name} is damaged, and the last good time is {time}. {anyway}"
-            )));
+            bail!(Fatal(format!("the last record of {name} is damaged, and the last good time is {time}. {anyway}")));
         };
-        let note = self.note(record, record.last.time.min(archives.time), standing);
-        settle(&self.cluster, ArchiveChange::Note(note.clone()), |notes| {
-            notes.iter().any(|it| (it.id, it.standing) == (note.id, standing))
-        })
-        .context("the cluster cannot be told that the archive refuses it")?;
-        Ok(Fatal(match standing {
+        let is_own = record.run.cluster == archives.cluster;
+        let note = self.note(record, if is_own { record.steady() } else { archives.began }, standing, archives)?;
+        let is_noted = |it: &ArchiveNote| (it.place(), it.id, it.standing) == (note.place(), note.id, standing);
+        let is_settled = |now: &Archives| now.cluster != archives.cluster || now.notes.iter().any(is_noted);
+        let settled = settle(&self.cluster, ArchiveChange::Note(note.clone()), is_settled)
+            .context("the cluster cannot be told that the archive refuses it")?;
+        if settled.cluster != archives.cluster {
+            return Ok(());
+        }
+        bail!(Fatal(match standing {
             Standing::Replaced => format!("{name} has been restored, and takes no more of this cluster. {anyway}"),
             _ => format!(
                 "writes were lost, or this is another cluster's archive: {name} has cuts up to {} of {time}, which this cluster \
@@ -427,6 +528,7 @@ impl Archiver {
         let BackupJob::Taken(draft) = &self.backup else { return Ok(false) };
         let Manifest { after, point, .. } = &draft.manifest;
         let is_of_run = (after.archive, after.run.number) == (record.archive, record.run.number)
+            && after.number >= record.run.backups_from
             && point.cut >= after.last.cut
             && tip.leads_through(point);
         if is_of_run && point.cut > record.last.cut {
@@ -435,24 +537,12 @@ impl Archiver {
         let cut = point.cut.0;
         let BackupJob::Taken(draft) = std::mem::replace(&mut self.backup, BackupJob::idle()) else { unreachable!() };
         if is_of_run {
-            self.archive.publish(*draft)?;
+            self.archive.publish(*draft, record.number).context("a backup is incomplete, and is taken again")?;
             tracing::info!(cut, "a backup is archived");
         } else {
             draft.body.abandon();
         }
         Ok(is_of_run)
-    }
-
-    /// Time counts only as far as both this machine's clock and the cluster's have come.
-    fn begin_pruning(&mut self, time: u64) {
-        let Some(keep) = self.options.keep.filter(|_| self.pruning.as_ref().is_none_or(JoinHandle::is_finished)) else {
-            return;
-        };
-        let now = UNIX_EPOCH.elapsed().unwrap_or_default().min(Duration::from_millis(time));
-        let (archive, oldest) = (self.archive.clone(), now.saturating_sub(keep).as_millis() as u64);
-        let prune =
-            move || archive.prune(oldest).unwrap_or_else(|error| tracing::warn!("pruning has failed: {error:#}"));
-        self.pruning = Some(thread::spawn(prune));
     }
 }
 
@@ -471,8 +561,14 @@ mod tests {
             (record.last.branch, record.run.former) = (Some(BranchId(7)), vec![ClusterId(2)]);
             let mut lineage = Lineage::default();
             branches.iter().for_each(|&(first, id)| lineage.push(Cut(first), BranchId(id)));
-            let tip =
-                Tip { epoch: Epoch { began, nonce }, cut: Cut(cut), lineage, last_earlier: None, last_before_11: None };
+            let tip = Tip {
+                epoch: Epoch { began, nonce },
+                cut: Cut(cut),
+                steady: 0,
+                lineage,
+                last_earlier: None,
+                last_before_11: None,
+            };
             judge(&record, ClusterId(cluster), &tip)
         };
         let (open, restored) = (&Kind::Cuts, &Kind::Restored { after: 8, epochs: vec![44] });

@@ -5,7 +5,7 @@
 //! Pruning frees numbers, which a writer that was paused could take again. So the pruner first says, in `pruned/`, from which
 //! number on records count, and a writer looks there after it has written. What it has left below that is never read.
 
-use std::ops::RangeInclusive;
+use std::{io::Write, ops::RangeInclusive};
 
 use anyhow::{Result, ensure};
 use cutwater_protocol::{ClusterId, log::archive::Point};
@@ -14,10 +14,12 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Archive,
     object::{Damage, HEADER_BYTES, Object, Writer},
+    store::{SMALL_REQUESTS, Store},
 };
 
 const CUTS: &str = "cuts";
 const PRUNED: &str = "pruned";
+const ENDINGS: &str = "endings";
 /// A folder has so many records or folders, which is one page of a listing. They are three deep.
 const FAN_OUT: u64 = 1000;
 const DEPTH: u32 = 3;
@@ -40,6 +42,16 @@ pub(crate) struct Record {
     pub(crate) last: Point,
     /// The size of all records' bodies so far.
     pub(crate) bytes: u64,
+    /// The steady time of its last cut, unless that is from before format 13.
+    #[serde(default)]
+    pub(crate) logged_steady: Option<u64>,
+}
+
+impl Record {
+    /// The steady time of its last cut. Only those of one run can be compared.
+    pub(crate) fn steady(&self) -> u64 {
+        self.logged_steady.unwrap_or(self.last.time)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,8 +74,21 @@ pub(crate) struct Run {
     pub(crate) former: Vec<ClusterId>,
     /// Until it has a backup, a restore lacks all writes after this time.
     pub(crate) after_time: u64,
-    /// How many runs have begun other than with a restore, after the first.
+    /// The same as a steady time, from format 13 on.
+    #[serde(default)]
+    pub(crate) after_steady: Option<u64>,
+    /// How many runs have begun other than with a restore, after the first, and how many holes have been found.
     pub(crate) gaps: u64,
+    /// No backup from before this record counts, as a [hole](crate::holes) has been found there.
+    #[serde(default)]
+    pub(crate) backups_from: u64,
+}
+
+impl Run {
+    /// Until it has a backup, a restore lacks all writes after this steady time.
+    pub(crate) fn complete_through(&self) -> u64 {
+        self.after_steady.unwrap_or(self.after_time)
+    }
 }
 
 /// Adds to a list of ids, whose oldest makes way.
@@ -103,8 +128,7 @@ impl Archive {
         let Some(number) = self.last_in(CUTS, 0, DEPTH)? else { return Ok(None) };
         let mut damage = None;
         for earlier in (number.saturating_sub(FAN_OUT)..=number).rev() {
-            let name = name_of(earlier);
-            match parse(earlier, name.clone(), self.store.get_start(&name, HEADER_BYTES)?) {
+            match self.header(earlier) {
                 Ok(object) => return Ok(Some(Head { number, record: object.header })),
                 Err(error) => _ = damage.get_or_insert(error.downcast::<Damage>()?),
             }
@@ -114,49 +138,78 @@ impl Archive {
 
     /// Some records, with their bodies.
     pub(crate) fn records(&self, numbers: RangeInclusive<u64>) -> impl Iterator<Item = Result<Object<Record>>> + use<> {
-        let objects = self.store.get_all(numbers.clone().map(name_of), RECORDS_AHEAD);
+        let objects = self.store.for_each(numbers.clone().map(name_of), RECORDS_AHEAD, Store::get);
         objects.zip(numbers).map(|((name, bytes), number)| parse(number, name, bytes?))
+    }
+
+    /// Some records, whose bodies cannot be read.
+    pub(crate) fn headers(&self, numbers: Vec<u64>) -> impl Iterator<Item = Result<Object<Record>>> + use<> {
+        let names = numbers.clone().into_iter().map(name_of);
+        let starts = self.store.for_each(names, SMALL_REQUESTS, |store, name| store.get_start(name, HEADER_BYTES));
+        starts.zip(numbers).map(|((name, bytes), number)| parse(number, name, bytes?))
+    }
+
+    /// One of those.
+    pub(crate) fn header(&self, number: u64) -> Result<Object<Record>> {
+        self.headers(vec![number]).next().expect("an outcome for each number")
+    }
+
+    /// Whether the store has a record. If it lacks the last, a folder may have been unmounted, or a bucket emptied.
+    pub(crate) fn has_record(&self, number: u64) -> Result<bool> {
+        self.store.has(&name_of(number))
     }
 
     /// Adds a record, unless the chain no longer ends just before it. After an error, it may be there all the same.
     pub(crate) fn append(&self, record: &Record, mut body: Writer) -> Result<bool> {
-        let (name, object) = (name_of(record.number), body.finish(record)?);
-        // A folder may have been unmounted, or a bucket emptied.
-        if record.number > 0 && !self.store.has(&name_of(record.number - 1))? {
+        let has_previous = || record.number.checked_sub(1).map_or(Ok(true), |it| self.has_record(it));
+        // The parts are looked for only once this is known to be the place of the chain.
+        body.flush()?;
+        if !has_previous()? {
             body.abandon();
             return Ok(false);
         }
-        if !self.store.create(&name, object).wait()? {
-            // It may be this very record, if the answer to an earlier attempt was lost.
-            let found = parse(record.number, name.clone(), self.store.get_start(&name, HEADER_BYTES)?)?;
-            if !body.is_that_of(&found) {
-                body.abandon();
-                return Ok(false);
-            }
+        // It may be this very record that is there, if the answer to an earlier attempt was lost.
+        if !self.store.create(&name_of(record.number), body.finish(record)?).wait()?
+            && !body.is_that_of(&self.header(record.number)?)
+        {
+            body.abandon();
+            return Ok(false);
         }
-        Ok(self.first_kept()? <= record.number)
+        self.store.hand_over(&name_of(record.number), CUTS);
+        Ok(has_previous()? && self.first_kept()? <= record.number)
+    }
+
+    /// Asks the archivers to add nothing for a while, now that the chain has come to a record.
+    pub(crate) fn ask_for_pause(&self, number: u64) -> Result<()> {
+        let name = format!("{ENDINGS}/{number}");
+        self.store.create(&name, Vec::new()).wait().map(|_| self.store.hand_over(&name, CUTS))
+    }
+
+    /// The record at which that was last asked.
+    pub(crate) fn pause_asked_at(&self) -> Result<Option<u64>> {
+        Ok(self.numbers_in(ENDINGS)?.last().map(|&(number, _)| number))
     }
 
     /// Says that no record before this counts.
     pub(crate) fn mark_pruned(&self, first: u64) -> Result<()> {
         self.store.create(&format!("{PRUNED}/{first}"), Vec::new()).wait()?;
-        let earlier = self.numbers_in(PRUNED)?.into_iter().filter(|(number, _)| (1..first).contains(number));
-        self.store.delete(earlier.map(|(_, name)| name))
+        self.store.delete_numbered(PRUNED, |number| (1..first).contains(&number))
     }
 
     /// Deletes the records before a number.
     pub(crate) fn delete_records(&self, first: u64) -> Result<()> {
+        self.store.delete_numbered(ENDINGS, |number| number < first)?;
         self.delete_in(CUTS, 0, DEPTH, first)
     }
 
     /// A folder at some depth has the numbers that begin with its `digits`.
     fn delete_in(&self, folder: &str, digits: u64, depth: u32, first: u64) -> Result<()> {
+        if depth == 1 {
+            return self.store.delete_numbered(folder, |number| digits * FAN_OUT + number < first);
+        }
         let within = self.numbers_in(folder)?.into_iter().map(|(number, name)| (digits * FAN_OUT + number, name));
         let mut earlier = within.filter(|(digits, _)| digits * FAN_OUT.pow(depth - 1) < first);
-        match depth {
-            1 => self.store.delete(earlier.map(|(_, name)| name)),
-            _ => earlier.try_for_each(|(digits, name)| self.delete_in(&name, digits, depth - 1, first)),
-        }
+        earlier.try_for_each(|(digits, name)| self.delete_in(&name, digits, depth - 1, first))
     }
 
     /// The greatest of those.
@@ -194,8 +247,16 @@ pub(crate) mod tests {
 
     pub(crate) fn record(number: u64) -> Record {
         let last = Point { epoch: Epoch { began: 5, nonce: 1 }, cut: Cut(number), branch: None, time: number };
-        let run = Run { number: 0, cluster: ClusterId(1), former: Vec::new(), after_time: 0, gaps: 0 };
-        Record { archive: 1, number, writer: None, kind: Kind::Cuts, run, last, bytes: 0 }
+        let run = Run {
+            number: 0,
+            cluster: ClusterId(1),
+            former: Vec::new(),
+            after_time: 0,
+            after_steady: None,
+            gaps: 0,
+            backups_from: 0,
+        };
+        Record { archive: 1, number, writer: None, kind: Kind::Cuts, run, last, bytes: 0, logged_steady: None }
     }
 
     fn with_records(numbers: RangeInclusive<u64>) -> (tempfile::TempDir, Archive) {

@@ -25,6 +25,8 @@ pub(crate) struct Cluster(pub(crate) Client);
 /// What some cuts have come to.
 pub(crate) struct Copied {
     pub(crate) last: Point,
+    /// The latest steady time that they have logged.
+    pub(crate) steady: Option<u64>,
     /// Whether they have moved any log.
     pub(crate) has_entries: bool,
 }
@@ -42,15 +44,15 @@ impl Cluster {
     pub(crate) fn copy(&self, after: Point, (tip, cut): (&Tip, Cut), out: &mut impl Write) -> Result<Copied> {
         let through = Point { cut, branch: tip.lineage.branch_at(cut), ..after };
         let span = |log| Span { log, after: after.cut, through, token: None };
-        let (mut moved, mut time) = (std::collections::BTreeSet::new(), after.time);
+        let (mut moved, mut time, mut steady) = (std::collections::BTreeSet::new(), after.time, None);
         self.read([span(Publisher::Cuts)].into(), out, |page| {
-            let (logs, latest) = cutwater_log::scan_cuts(page)?;
+            let (logs, page_time, page_steady) = cutwater_log::scan_cuts(page)?;
             moved.extend(logs);
-            time = time.max(latest);
+            (time, steady) = (time.max(page_time), steady.max(page_steady));
             Ok(())
         })?;
         self.read(moved.iter().copied().map(span).collect(), out, |_| Ok(()))?;
-        Ok(Copied { last: Point { time, ..through }, has_entries: !moved.is_empty() })
+        Ok(Copied { last: Point { time, ..through }, steady, has_entries: !moved.is_empty() })
     }
 
     /// Writes all pages of some spans, which are read side by side.

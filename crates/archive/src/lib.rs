@@ -5,6 +5,7 @@
 //!   backups/RECORD-RUN-TIME    a backup, from which the records after RECORD go on
 //!   parts/RECORD-ID-INDEX      what is too large for one of those
 //!   pruned/RECORD              no earlier record counts
+//!   endings/RECORD             a restore has lost the race for a record, and asks the archivers to pause
 //! ```
 //!
 //! No object is ever changed, and each is created only if it is absent. So of all who would add the next record one succeeds,
@@ -13,9 +14,12 @@
 //! | module | what it knows |
 //! |---|---|
 //! | `store` | `object_store`, URLs and credentials |
+//! | `transport` | timeouts, and what a listing looks like |
 //! | `object` | checksums, and how bytes of any size become objects |
 //! | `chain` | the records, and how one is added |
-//! | `backups` | when a backup is due, how it is stored, and what it lets be pruned |
+//! | `backups` | when a backup is due, and how it is stored |
+//! | `holes` | whether a part is missing |
+//! | `pruning` | what is deleted, and when |
 //! | `cluster` | what the archiver asks of the cluster |
 //! | `archiver` | which cluster may add what, and when a standby does |
 //! | `replay` | how the logs at a past time are made, and restored |
@@ -25,10 +29,13 @@ mod archiver;
 mod backups;
 mod chain;
 mod cluster;
+mod holes;
 mod object;
 mod past;
+mod pruning;
 mod replay;
 mod store;
+mod transport;
 
 use anyhow::Result;
 

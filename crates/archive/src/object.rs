@@ -5,8 +5,8 @@
 //!   a part:     PART_BYTES of the body                                                 a checksum
 //! ```
 //!
-//! A checksum is seeded with the body's random id and the piece's place, so nothing passes for another piece. The parts are there
-//! before the object that names them. Each is an ordinary object, so no multipart upload is ever left unfinished.
+//! A checksum is seeded with the body's random id and the piece's place, so nothing passes for another piece. The parts have been
+//! seen in the store before an object names them. Each is an ordinary object, so no multipart upload is ever left unfinished.
 
 use std::{
     collections::VecDeque,
@@ -20,11 +20,11 @@ use cutwater_topology::FORMAT;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::store::{Pending, Store};
+use crate::store::{Pending, SMALL_REQUESTS, Store, StoreError};
 
 pub(crate) const PARTS: &str = "parts";
 const MAGIC: &[u8] = b"cutwater archive\n";
-const PART_BYTES: usize = cutwater_runtime::mib(8);
+pub(crate) const PART_BYTES: usize = cutwater_runtime::mib(8);
 /// So many parts of one body are on their way at a time.
 const PARTS_IN_FLIGHT: usize = 4;
 /// No object's header ends later.
@@ -57,6 +57,19 @@ pub(crate) struct Body {
 impl Body {
     fn part(self, index: u64) -> String {
         format!("{PARTS}/{:012}-{:016x}-{index}", self.record, self.id)
+    }
+
+    fn part_names(self) -> impl Iterator<Item = String> {
+        (0..self.parts).map(move |index| self.part(index))
+    }
+
+    /// Fails with the [`Damage`] unless the store has all its parts, in full length.
+    pub(crate) fn check_parts(self, store: &Store) -> Result<()> {
+        store.for_each(self.part_names(), SMALL_REQUESTS, Store::size).try_for_each(|(name, size)| match size? {
+            Some(size) if size == (PART_BYTES + size_of::<u64>()) as u64 => Ok(()),
+            Some(_) => Err(Damage::of(&name, "is damaged or cut off").into()),
+            None => Err(Damage::of(&name, "is missing").into()),
+        })
     }
 
     fn checksum(self, index: u64, piece: &[u8]) -> [u8; 8] {
@@ -95,7 +108,8 @@ impl Writer {
 
     /// The object that has a header and this body.
     pub(crate) fn finish(&mut self, header: &impl Serialize) -> Result<Vec<u8>> {
-        self.await_uploads(0)?;
+        self.flush()?;
+        self.body.check_parts(&self.store)?;
         let mut object = MAGIC.to_vec();
         record::put_value(&mut object, &FORMAT);
         record::put(&mut object, &encode(&(header, self.body)));
@@ -108,7 +122,7 @@ impl Writer {
     pub(crate) fn abandon(mut self) {
         self.uploads.drain(..).for_each(|upload| drop(upload.wait()));
         if self.body.parts > 0 {
-            _ = self.store.delete((0..self.body.parts).map(|index| self.body.part(index)));
+            _ = self.store.delete(self.body.part_names());
         }
     }
 
@@ -135,7 +149,7 @@ impl Write for Writer {
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+        self.await_uploads(0).map_err(io::Error::other)
     }
 }
 
@@ -167,7 +181,7 @@ impl<H: DeserializeOwned> Object<H> {
     pub(crate) fn read(&self, store: &Store) -> Result<impl Read + use<H>> {
         let body = self.body;
         let last = body.check(body.parts, &self.name, self.rest.clone())?;
-        let parts = store.get_all((0..body.parts).map(move |index| body.part(index)), PARTS_IN_FLIGHT);
+        let parts = store.for_each(body.part_names(), PARTS_IN_FLIGHT, Store::get);
         let parts = parts.zip(0..).map(move |((name, part), index)| {
             Ok(body.check(index, &name, part?.ok_or_else(|| Damage::of(&name, "is missing"))?)?)
         });
@@ -183,7 +197,9 @@ struct Reader<I> {
 impl<I: Iterator<Item = Result<Bytes>>> Read for Reader<I> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.piece.is_empty() {
-            self.piece = self.pieces.next().transpose().map_err(io::Error::other)?.unwrap_or_default();
+            let wrap =
+                |error: anyhow::Error| error.downcast::<StoreError>().map_or_else(io::Error::other, io::Error::other);
+            self.piece = self.pieces.next().transpose().map_err(wrap)?.unwrap_or_default();
         }
         (&mut self.piece).reader().read(buffer)
     }
@@ -194,6 +210,15 @@ mod tests {
     use std::fs;
 
     use super::*;
+
+    #[test]
+    fn a_body_gets_no_object_once_a_part_is_gone() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut writer = Writer::new(&Store::open(folder.path().to_str().unwrap(), false).unwrap(), 3);
+        writer.write_all(&vec![7; 2 * PART_BYTES + 1]).and_then(|()| writer.flush()).unwrap();
+        fs::remove_file(folder.path().join(writer.body.part(1))).unwrap();
+        assert!(writer.finish(&"header").unwrap_err().to_string().ends_with("-1 is missing"));
+    }
 
     #[test]
     fn a_body_of_any_size_is_read_back_unless_a_part_is_wrong() {

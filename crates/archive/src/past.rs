@@ -162,13 +162,13 @@ impl Archive {
         Ok(())
     }
 
-    /// The head, once that has come to a time or will not soon.
-    fn head_after(&self, time: Option<u64>) -> Result<Head> {
+    /// The head, once that has passed a time or will not soon. Until then, another cut may yet come at that time.
+    pub(crate) fn head_after(&self, time: Option<u64>) -> Result<Head> {
         let time = time.unwrap_or(0);
         let is_recent = || UNIX_EPOCH.elapsed().is_ok_and(|now| now.abs_diff(Duration::from_millis(time)) < RECENT);
         loop {
             let head = self.last_record()?;
-            if head.record.last.time >= time || !is_recent() {
+            if head.record.last.time > time || !is_recent() {
                 return Ok(head);
             }
             thread::sleep(POLL_INTERVAL);

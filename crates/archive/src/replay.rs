@@ -21,6 +21,7 @@ use crate::{
     chain::{Head, Kind, Record, remember},
     cluster::read_segment,
     object::{Damage, Object, Writer},
+    store::StoreError,
 };
 
 /// A bar on standard error, if that is a terminal.
@@ -83,6 +84,7 @@ impl<'a> Replay<'a> {
                 Ok(None) => bar.set_position(self.logs.point().time - began),
                 Ok(Some(true)) => return Ok(true),
                 Ok(Some(false)) => break,
+                Err(error) if StoreError::is_cause_of(&error) => return Err(self.archive.unreachable(error)),
                 Err(_) if time == Some(good.time) && self.logs.point() == good => return Ok(true),
                 Err(error) => {
                     bail!("{}: {error:#}. The last good time is {}", self.archive.name(), format_time(good.time))
@@ -123,8 +125,12 @@ impl<'a> Replay<'a> {
 
 impl Archive {
     pub(crate) fn last_record(&self) -> Result<Head> {
-        let head = self.head().with_context(|| format!("cannot read the archive {}", self.name()))?;
+        let head = self.head().map_err(|error| self.unreachable(error))?;
         head.with_context(|| format!("{} has no archive", self.name()))
+    }
+
+    fn unreachable(&self, error: anyhow::Error) -> anyhow::Error {
+        error.context(format!("cannot read the archive {}", self.name()))
     }
 
     /// Replays it to a time, as [`Replay::advance`] does. An earlier backup is taken in place of one that cannot be read, or from
@@ -144,6 +150,7 @@ impl Archive {
         for &&backup in earlier.iter().filter(|it| it.run == latest.run) {
             let mut replay = match Replay::load(self, backup, &scratch.join(backup.record.to_string())) {
                 Ok(replay) => replay,
+                Err(error) if StoreError::is_cause_of(&error) => return Err(self.unreachable(error)),
                 Err(error) => {
                     failure.get_or_insert(error);
                     continue;
@@ -177,8 +184,15 @@ impl Archive {
     /// Unless that `is_copy`, the run ends: only a cluster that begins with this backup may add more. So whoever else restores it
     /// with the same arguments gets the same backup, until that cluster has.
     pub fn restore(&self, time: Option<u64>, is_copy: bool, scratch: &Path, out: impl Write) -> Result<()> {
-        let mut head = self.last_record()?;
-        let (mut replay, mut reaches) = self.seek((time, &head), scratch, Purpose::Backup)?;
+        let mut head = self.head_after(time)?;
+        let (mut replay, reaches) = self.seek((time, &head), scratch, Purpose::Backup)?;
+        ensure!(
+            reaches,
+            "{} has nothing after {}. Let its archiver catch up, or restore that time",
+            self.name(),
+            format_time(replay.logs.point().time)
+        );
+        let mut has_lost = false;
         let id = loop {
             let point = replay.logs.point();
             let (after, epochs) = match &head.record.kind {
@@ -190,8 +204,12 @@ impl Archive {
                 break id;
             }
             head = self.last_record()?;
-            if time.is_none() || !reaches {
-                reaches = replay.advance(time, &head)?;
+            // A race that is lost after a long replay says nothing of the next.
+            if std::mem::replace(&mut has_lost, true) && head.record.kind == Kind::Cuts {
+                self.ask_for_pause(head.number)?;
+            }
+            if time.is_none_or(|time| time == point.time) {
+                replay.advance(time, &head)?;
             }
         };
         let mut out = BufWriter::new(out);

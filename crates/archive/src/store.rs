@@ -2,7 +2,14 @@
 //!
 //! Credentials come from the environment, never from a URL, and no error that leaves this module quotes one.
 
-use std::{collections::VecDeque, fs, path, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    fs, io,
+    os::unix::fs::{MetadataExt, lchown},
+    path,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
@@ -22,14 +29,20 @@ use tokio::{
 };
 use url::Url;
 
+use crate::transport::Connector;
+
 /// For how long a request is repeated while the store is away or throttles it.
 const RETRY_TIME: Duration = Duration::from_secs(15);
 /// The longest pause between two attempts. It adds to the lag after an outage.
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// So many requests that carry little are under way at a time.
+pub(crate) const SMALL_REQUESTS: usize = 16;
 
 #[derive(Clone)]
 pub(crate) struct Store {
     pub(crate) name: String,
+    /// The server or the account that the variables name. One URL may be another archive at each.
+    pub(crate) endpoint: Option<String>,
     objects: Arc<dyn ObjectStore>,
     runtime: Arc<Runtime>,
 }
@@ -41,6 +54,14 @@ pub(crate) struct StoreError {
     text: String,
     /// Whether the store has said that it does not allow this, or has no such bucket.
     pub(crate) is_refusal: bool,
+}
+
+impl StoreError {
+    /// Whether that is what an error is, which then says nothing about the archive.
+    pub(crate) fn is_cause_of(error: &anyhow::Error) -> bool {
+        let inner = error.downcast_ref::<io::Error>().and_then(io::Error::get_ref);
+        error.is::<StoreError>() || inner.is_some_and(|it| it.is::<StoreError>())
+    }
 }
 
 impl From<Error> for StoreError {
@@ -88,49 +109,63 @@ pub(crate) fn name_of(url: &str) -> Result<String> {
     }
 }
 
-fn connect(url: &Url) -> Result<Box<dyn ObjectStore>, Error> {
+/// A bucket, and its endpoint.
+fn connect(url: &Url) -> Result<(Box<dyn ObjectStore>, Option<String>), Error> {
     let backoff = BackoffConfig { max_backoff: MAX_BACKOFF, ..BackoffConfig::default() };
     let retry = RetryConfig { backoff, max_retries: usize::MAX, retry_timeout: RETRY_TIME };
     // Whoever names such an endpoint means it.
-    let is_plain = |endpoint: Option<String>| endpoint.is_some_and(|it| it.starts_with("http://"));
+    let is_plain = |endpoint: &Option<String>| endpoint.as_ref().is_some_and(|it| it.starts_with("http://"));
+    let server = |endpoint: Option<String>| Some(Url::parse(&endpoint?).ok()?.origin().ascii_serialization());
     Ok(match url.scheme() {
         "s3" => {
-            let mut builder = AmazonS3Builder::from_env().with_url(url.as_str()).with_retry(retry);
-            if [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint]
-                .iter()
-                .any(|it| is_plain(builder.get_config_value(it)))
-            {
+            let mut builder =
+                AmazonS3Builder::from_env().with_url(url.as_str()).with_retry(retry).with_http_connector(Connector);
+            let keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+            let endpoint = keys.iter().find_map(|it| builder.get_config_value(it));
+            if is_plain(&endpoint) {
                 builder = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp), "true");
             }
-            Box::new(builder.build()?)
+            (Box::new(builder.build()?), server(endpoint))
         }
         "az" => {
-            let builder = MicrosoftAzureBuilder::from_env().with_url(url.as_str()).with_retry(retry);
-            let is_plain = is_plain(builder.get_config_value(&AzureConfigKey::Endpoint));
-            Box::new(if is_plain { builder.with_allow_http(true) } else { builder }.build()?)
+            let builder = MicrosoftAzureBuilder::from_env().with_url(url.as_str());
+            let builder = builder.with_retry(retry).with_http_connector(Connector);
+            let [endpoint, account] =
+                [AzureConfigKey::Endpoint, AzureConfigKey::AccountName].map(|it| builder.get_config_value(&it));
+            let builder = if is_plain(&endpoint) { builder.with_allow_http(true) } else { builder };
+            (Box::new(builder.build()?), server(endpoint).or(account))
         }
-        _ => Box::new(GoogleCloudStorageBuilder::from_env().with_url(url.as_str()).with_retry(retry).build()?),
+        _ => {
+            let builder = GoogleCloudStorageBuilder::from_env().with_url(url.as_str());
+            (Box::new(builder.with_retry(retry).with_http_connector(Connector).build()?), None)
+        }
     })
 }
 
 impl Store {
     pub(crate) fn open(url: &str, makes_folder: bool) -> Result<Store> {
         let name = name_of(url)?;
-        let open = || -> Result<Arc<dyn ObjectStore>> {
+        let open = || -> Result<(Arc<dyn ObjectStore>, _)> {
             if !name.starts_with('/') {
                 let url = Url::parse(&name)?;
-                let bucket = connect(&url).map_err(StoreError::from)?;
-                return Ok(Arc::new(PrefixStore::new(bucket, Path::from_url_path(url.path())?)));
+                let (bucket, endpoint) = connect(&url).map_err(StoreError::from)?;
+                return Ok((Arc::new(PrefixStore::new(bucket, Path::from_url_path(url.path())?)), endpoint));
             }
             if makes_folder {
                 fs::create_dir_all(&name)?;
             }
             fs::read_dir(&name)?;
-            Ok(Arc::new(LocalFileSystem::new_with_prefix(&name)?.with_fsync(true).with_automatic_cleanup(true)))
+            let files = LocalFileSystem::new_with_prefix(&name)?.with_fsync(true).with_automatic_cleanup(true);
+            Ok((Arc::new(files), None))
         };
-        let objects = open().with_context(|| format!("cannot open the archive {name}"))?;
+        let (objects, endpoint) = open().with_context(|| format!("cannot open the archive {name}"))?;
         let runtime = runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-        Ok(Store { name, objects, runtime: runtime.into() })
+        Ok(Store { name, endpoint, objects, runtime: runtime.into() })
+    }
+
+    /// Its folder, unless it is an object store.
+    fn folder(&self) -> Option<&path::Path> {
+        self.name.starts_with('/').then(|| self.name.as_ref())
     }
 
     fn start<T: Send + 'static, F>(&self, request: impl FnOnce(Arc<dyn ObjectStore>) -> F) -> Pending<T>
@@ -140,11 +175,15 @@ impl Store {
         Pending(self.runtime.spawn(request(self.objects.clone())), self.runtime.clone())
     }
 
-    /// Creates an object if there is none of its name, and gives whether it has. If not, an earlier attempt may have.
+    /// Creates an object if there is none of its name, and gives whether it has. If not, one is there, which may be from an earlier attempt.
     pub(crate) fn create(&self, name: &str, bytes: Vec<u8>) -> Pending<bool> {
         let path = Path::from(name);
         self.start(async move |objects| match objects.put_opts(&path, bytes.into(), PutMode::Create.into()).await {
-            Err(Error::AlreadyExists { .. }) => Ok(false),
+            // The library says the same of a conflict with an upload that is still open, and may never end.
+            Err(Error::AlreadyExists { source, .. }) => match unless_missing(objects.head(&path).await)? {
+                Some(_) => Ok(false),
+                None => Err(Error::Generic { store: "store", source }),
+            },
             created => created.map(|_| true),
         })
     }
@@ -156,7 +195,7 @@ impl Store {
     }
 
     /// The same, but at most its first so many bytes.
-    pub(crate) fn get_start(&self, name: &str, bytes: u64) -> Result<Option<Bytes>> {
+    pub(crate) fn get_start(&self, name: &str, bytes: u64) -> Pending<Option<Bytes>> {
         let path = Path::from(name);
         let get = async move |objects: Arc<dyn ObjectStore>| match objects.get_range(&path, 0..bytes).await {
             // An empty object has no range.
@@ -165,25 +204,31 @@ impl Store {
             }
             got => unless_missing(got),
         };
-        self.start(get).wait()
+        self.start(get)
     }
 
-    /// Some objects in turn, of which so many are fetched ahead.
-    pub(crate) fn get_all<I: Iterator<Item = String>>(
+    /// The outcomes of a request for each of some objects in turn, of which so many are made ahead.
+    pub(crate) fn for_each<T, I: Iterator<Item = String>>(
         &self,
         mut names: I,
         ahead: usize,
-    ) -> impl Iterator<Item = (String, Result<Option<Bytes>>)> + use<I> {
+        request: fn(&Store, &str) -> Pending<T>,
+    ) -> impl Iterator<Item = (String, Result<T>)> + use<T, I> {
         let (store, mut pending) = (self.clone(), VecDeque::new());
         std::iter::from_fn(move || {
-            pending.extend(names.by_ref().take(ahead - pending.len()).map(|name| (store.get(&name), name)));
+            pending.extend(names.by_ref().take(ahead - pending.len()).map(|name| (request(&store, &name), name)));
             pending.pop_front().map(|(request, name)| (name, request.wait()))
         })
     }
 
-    pub(crate) fn has(&self, name: &str) -> Result<bool> {
+    /// The size of an object, if it is there.
+    pub(crate) fn size(&self, name: &str) -> Pending<Option<u64>> {
         let path = Path::from(name);
-        Ok(self.start(async move |objects| unless_missing(objects.head(&path).await)).wait()?.is_some())
+        self.start(async move |objects| unless_missing(objects.head(&path).await.map(|it| it.size)))
+    }
+
+    pub(crate) fn has(&self, name: &str) -> Result<bool> {
+        Ok(self.size(name).wait()?.is_some())
     }
 
     /// The names of the objects and the folders that are directly in a folder, in no order.
@@ -191,7 +236,33 @@ impl Store {
         let path = Path::from(folder);
         let listed = self.start(async move |objects| objects.list_with_delimiter(Some(&path)).await).wait()?;
         let paths = listed.objects.into_iter().map(|object| object.location).chain(listed.common_prefixes);
+        // Some tools mark a folder with an object, which is listed within it.
+        let paths = paths.filter(|path| path.as_ref() != folder);
         Ok(paths.filter_map(|path| path.filename().map(str::to_owned)).collect())
+    }
+
+    /// Gives a file, and the folders on the way to it, to the owner of the `model`. Only root can, who would lock that user out.
+    pub(crate) fn hand_over(&self, name: &str, model: &str) {
+        let Some((root, Ok(owner))) = self.folder().map(|root| (root, fs::metadata(root.join(model)))) else { return };
+        for path in root.join(name).ancestors().take_while(|path| *path != root) {
+            if fs::symlink_metadata(path).is_ok_and(|it| it.uid() == 0) {
+                _ = lchown(path, Some(owner.uid()), Some(owner.gid()));
+            }
+        }
+    }
+
+    /// Deletes those objects of a folder whose names begin with certain numbers.
+    pub(crate) fn delete_numbered(&self, folder: &str, is_doomed: impl Fn(u64) -> bool) -> Result<()> {
+        let is_doomed =
+            |name: &str| name.split(['-', '#']).next().and_then(|it| it.parse().ok()).is_some_and(&is_doomed);
+        // The library writes a file as `NAME#N` first, and hides such names. A process that is killed leaves them.
+        for file in self.folder().and_then(|root| fs::read_dir(root.join(folder)).ok()).into_iter().flatten().flatten()
+        {
+            if file.file_name().to_str().is_some_and(|name| name.contains('#') && is_doomed(name)) {
+                fs::remove_file(file.path())?;
+            }
+        }
+        self.delete(self.list(folder)?.into_iter().filter(|it| is_doomed(it)).map(|name| format!("{folder}/{name}")))
     }
 
     /// Deletes those of some objects that are there.
