@@ -22,6 +22,7 @@
 //! | `pruning` | what is deleted, and when |
 //! | `cluster` | what the archiver asks of the cluster |
 //! | `archiver` | which cluster may add what, and when a standby does |
+//! | `moment` | how a past cut is named |
 //! | `replay` | how the logs at a past time are made, and restored |
 //! | `past` | how questions are answered from them |
 
@@ -30,6 +31,7 @@ mod backups;
 mod chain;
 mod cluster;
 mod holes;
+mod moment;
 mod object;
 mod past;
 mod pruning;
@@ -42,6 +44,7 @@ use anyhow::Result;
 use self::store::Store;
 pub use self::{
     archiver::{Options, forget, run},
+    moment::Moment,
     past::Diff,
 };
 

@@ -26,7 +26,7 @@ use cutwater_topology::{Catalog, Output, Shard, SourceId};
 use serde::Serialize;
 
 use crate::{
-    Archive,
+    Archive, Moment,
     chain::Head,
     replay::{Purpose, Replay},
 };
@@ -40,6 +40,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub struct Diff {
     #[serde(flatten)]
     cut_info: CutInfo,
+    /// By which its cut can be asked about.
+    cursor: String,
     /// The query, if it exists from this cut on. Its whole answer is inserted.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     added: Vec<String>,
@@ -75,7 +77,6 @@ impl Logs for Replayed<'_> {
     }
 }
 
-/// Its time stands in for a cursor, as that is how it can be asked about again.
 fn examined(logs: &Replayer, catalog: &Catalog) -> ExaminedCut {
     let (point, cuts) = (logs.point(), logs.cuts());
     let heads = Vec::from_iter((1..=catalog.network().sources.len()).map(|slot| cuts.head(slot)));
@@ -85,7 +86,7 @@ fn examined(logs: &Replayer, catalog: &Catalog) -> ExaminedCut {
         cut: point.cut,
         is_chosen: true,
         revision: catalog.present().number,
-        cursor: format_time(point.time),
+        cursor: Moment::from(point).to_string(),
         time: format_time(point.time),
         seconds: point.time / 1000,
         registry: registry_position(logs),
@@ -121,7 +122,7 @@ fn explain(failure: Failure, logs: &Replayer) -> anyhow::Error {
 impl Archive {
     /// The JSON that a cluster would have answered at a time, or else at the last cut. The asker is a tenant or the operator.
     /// It uses a folder for the sources' rows.
-    pub fn examine(&self, time: Option<u64>, asker: &str, question: Question, scratch: &Path) -> Result<Vec<u8>> {
+    pub fn examine(&self, time: Option<Moment>, asker: &str, question: Question, scratch: &Path) -> Result<Vec<u8>> {
         let purpose = if matches!(question, Question::Why(_)) { Purpose::Writers } else { Purpose::Rows };
         let Replay { logs, .. } = self.replay_to(time, &self.head_after(time)?, scratch, purpose)?;
         let catalog = Arc::new(logs.catalog()?);
@@ -137,11 +138,11 @@ impl Archive {
     pub fn changes(
         &self,
         (tenant, query): (&str, &str),
-        (from, to): (u64, Option<u64>),
+        (from, to): (Moment, Option<Moment>),
         scratch: &Path,
         mut show: impl FnMut(Diff) -> Result<()>,
     ) -> Result<()> {
-        ensure!(to.is_none_or(|to| from <= to), "the first time is after the second");
+        ensure!((from.time, from.cut.unwrap_or_default()) <= Moment::limit(to), "the first time is after the second");
         let head = self.head_after(to.or(Some(from)))?;
         let mut replay = self.replay_to(Some(from), &head, scratch, Purpose::Rows)?;
         let mut watched = Watched::new(tenant, query, &replay.logs)?;
@@ -150,7 +151,7 @@ impl Archive {
         let reaches = replay.read(to, &head, |logs, segment| {
             logs.enqueue(segment)?;
             while outcome.is_ok()
-                && let Some(changes) = logs.step(to.unwrap_or(u64::MAX))?
+                && let Some(changes) = logs.step(Moment::limit(to))?
             {
                 outcome = watched.step(logs, changes).and_then(|diff| diff.map_or(Ok(()), &mut show));
             }
@@ -163,8 +164,8 @@ impl Archive {
     }
 
     /// The head, once that has passed a time or will not soon. Until then, another cut may yet come at that time.
-    pub(crate) fn head_after(&self, time: Option<u64>) -> Result<Head> {
-        let time = time.unwrap_or(0);
+    pub(crate) fn head_after(&self, time: Option<Moment>) -> Result<Head> {
+        let time = time.map_or(0, |it| it.time);
         let is_recent = || UNIX_EPOCH.elapsed().is_ok_and(|now| now.abs_diff(Duration::from_millis(time)) < RECENT);
         loop {
             let head = self.last_record()?;
@@ -175,7 +176,7 @@ impl Archive {
         }
     }
 
-    fn replay_to(&self, time: Option<u64>, head: &Head, scratch: &Path, purpose: Purpose) -> Result<Replay<'_>> {
+    fn replay_to(&self, time: Option<Moment>, head: &Head, scratch: &Path, purpose: Purpose) -> Result<Replay<'_>> {
         let (replay, reaches) = self.seek((time, head), scratch, purpose)?;
         self.check_reach(reaches, &replay.logs)?;
         if !replay.logs.knows_rows() {
@@ -263,7 +264,8 @@ impl<'a> Watched<'a> {
         let (at, name) = (examined(logs, &self.catalog), || self.name.to_owned());
         let Some((_, follower)) = &self.query else {
             let cut_info = CutInfo { cut: at.cut.0, revision: at.revision, time: at.time, ..CutInfo::default() };
-            return Diff { cut_info, added: Vec::new(), removed: vec![name()], cause: None, changes: BTreeMap::new() };
+            let (added, removed) = (Vec::new(), vec![name()]);
+            return Diff { cut_info, cursor: at.cursor, added, removed, cause: None, changes: BTreeMap::new() };
         };
         let cut_info = follower.describe(&at);
         let cause = logs.cuts().cause.as_ref().and_then(|cause| {
@@ -272,6 +274,6 @@ impl<'a> Watched<'a> {
             Some(Cause { source: source.clone(), position, meta })
         });
         let (added, changes) = (Vec::from_iter((!existed).then(name)), [(name(), offline::describe_diff(diff))].into());
-        Diff { cut_info, added, removed: Vec::new(), cause, changes }
+        Diff { cut_info, cursor: at.cursor, added, removed: Vec::new(), cause, changes }
     }
 }

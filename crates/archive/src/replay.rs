@@ -16,7 +16,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Archive,
+    Archive, Moment,
     backups::Listed,
     chain::{Head, Kind, Record, remember},
     cluster::read_segment,
@@ -64,20 +64,20 @@ impl<'a> Replay<'a> {
     }
 
     /// Goes on to the last cut at or before a time, or without one to the head. Returns whether the archive is known to reach the time.
-    pub(crate) fn advance(&mut self, time: Option<u64>, head: &Head) -> Result<bool> {
-        let limit = time.unwrap_or(u64::MAX);
+    pub(crate) fn advance(&mut self, time: Option<Moment>, head: &Head) -> Result<bool> {
+        let limit = Moment::limit(time);
         self.read(time, head, |logs, segment| Ok(logs.advance(segment, limit)?))
     }
 
     /// The same, by a function that takes a segment and returns whether it has left cuts out.
     pub(crate) fn read(
         &mut self,
-        time: Option<u64>,
+        time: Option<Moment>,
         head: &Head,
         mut take: impl FnMut(&mut Replayer, Segment) -> Result<bool>,
     ) -> Result<bool> {
         let began = self.logs.point().time;
-        let bar = progress("replaying cuts", time.unwrap_or(u64::MAX).min(head.record.last.time).saturating_sub(began));
+        let bar = progress("replaying cuts", Moment::limit(time).0.min(head.record.last.time).saturating_sub(began));
         for object in self.archive.records(self.passed.number + 1..=head.number) {
             let good = self.logs.point();
             match object.and_then(|object| self.take_record(object, &mut take)) {
@@ -85,20 +85,20 @@ impl<'a> Replay<'a> {
                 Ok(Some(true)) => return Ok(true),
                 Ok(Some(false)) => break,
                 Err(error) if StoreError::is_cause_of(&error) => return Err(self.archive.unreachable(error)),
-                Err(_) if time == Some(good.time) && self.logs.point() == good => return Ok(true),
+                Err(_) if time.is_some_and(|it| it.names(good)) && self.logs.point() == good => return Ok(true),
                 Err(error) => {
                     bail!("{}: {error:#}. The last good time is {}", self.archive.name(), format_time(good.time))
                 }
             }
         }
-        let end = self.logs.point().time;
-        if time != Some(end) && head.record.run.number != self.passed.run.number {
+        let (end, is_named) = (self.logs.point().time, time.is_some_and(|it| it.names(self.logs.point())));
+        if !is_named && head.record.run.number != self.passed.run.number {
             let next = self.archive.backups()?.into_iter().find(|it| it.run > self.passed.run.number);
             let until =
                 next.map_or("and no backup since".to_owned(), |next| format!("until {}", format_time(next.time)));
             bail!("{} has a gap after {}, {until}. That is the last good time", self.archive.name(), format_time(end));
         }
-        Ok(time.is_none_or(|time| time == end))
+        Ok(time.is_none() || is_named)
     }
 
     /// If the replay ends here, gives whether that is for its limit, and not for the end of the run.
@@ -137,18 +137,22 @@ impl Archive {
     /// which the rows at that time are not known. The sources' rows go into a folder.
     pub(crate) fn seek(
         &self,
-        (time, head): (Option<u64>, &Head),
+        (time, head): (Option<Moment>, &Head),
         scratch: &Path,
         purpose: Purpose,
     ) -> Result<(Replay<'_>, bool)> {
         let (name, backups) = (self.name(), self.backups()?);
         let first = backups.first().with_context(|| format!("{name} has no backup yet, so there is no good time"))?;
-        let earlier = Vec::from_iter(backups.iter().rev().filter(|it| time.is_none_or(|time| it.time <= time)));
+        let earlier = Vec::from_iter(backups.iter().rev().filter(|it| it.time <= Moment::limit(time).0));
         let latest =
             earlier.first().with_context(|| format!("{name} has nothing before {}", format_time(first.time)))?;
         let (mut failure, mut unfit) = (None, None);
         for &&backup in earlier.iter().filter(|it| it.run == latest.run) {
             let mut replay = match Replay::load(self, backup, &scratch.join(backup.record.to_string())) {
+                Ok(replay) if (backup.time, replay.logs.point().cut) > Moment::limit(time) => {
+                    failure.get_or_insert(anyhow!("it is of a later cut with that time"));
+                    continue;
+                }
                 Ok(replay) => replay,
                 Err(error) if StoreError::is_cause_of(&error) => return Err(self.unreachable(error)),
                 Err(error) => {
@@ -183,7 +187,7 @@ impl Archive {
     ///
     /// Unless that `is_copy`, the run ends: only a cluster that begins with this backup may add more. So whoever else restores it
     /// with the same arguments gets the same backup, until that cluster has.
-    pub fn restore(&self, time: Option<u64>, is_copy: bool, scratch: &Path, out: impl Write) -> Result<()> {
+    pub fn restore(&self, time: Option<Moment>, is_copy: bool, scratch: &Path, out: impl Write) -> Result<()> {
         let mut head = self.head_after(time)?;
         let (mut replay, reaches) = self.seek((time, &head), scratch, Purpose::Backup)?;
         ensure!(
@@ -208,7 +212,7 @@ impl Archive {
             if std::mem::replace(&mut has_lost, true) && head.record.kind == Kind::Cuts {
                 self.ask_for_pause(head.number)?;
             }
-            if time.is_none_or(|time| time == point.time) {
+            if time.is_none_or(|time| time.time == point.time) {
                 replay.advance(time, &head)?;
             }
         };

@@ -236,9 +236,7 @@ impl Store {
         let path = Path::from(folder);
         let listed = self.start(async move |objects| objects.list_with_delimiter(Some(&path)).await).wait()?;
         let paths = listed.objects.into_iter().map(|object| object.location).chain(listed.common_prefixes);
-        // Some tools mark a folder with an object, which is listed within it.
-        let paths = paths.filter(|path| path.as_ref() != folder);
-        Ok(paths.filter_map(|path| path.filename().map(str::to_owned)).collect())
+        Ok(names_within(folder, paths))
     }
 
     /// Gives a file, and the folders on the way to it, to the owner of the `model`. Only root can, who would lock that user out.
@@ -279,6 +277,11 @@ impl Store {
     }
 }
 
+/// Some tools mark a folder with an object, which is listed within it.
+fn names_within(folder: &str, listed: impl Iterator<Item = Path>) -> Vec<String> {
+    listed.filter(|path| path.as_ref() != folder).filter_map(|path| path.filename().map(str::to_owned)).collect()
+}
+
 fn unless_missing<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
     match outcome {
         Err(Error::NotFound { .. }) => Ok(None),
@@ -298,6 +301,13 @@ mod tests {
             without_secrets(error),
             "Error performing PUT https://a.test/b in 1s: 403 Forbidden: SignatureDoesNotMatch"
         );
+    }
+
+    /// As S3 does, it lists the marker of a folder among that folder's contents.
+    #[test]
+    fn a_folder_is_not_listed_within_itself() {
+        let paths = ["cuts/001", "cuts/001/000", "cuts/001/001"].map(Path::from);
+        assert_eq!(names_within("cuts/001", paths.into_iter()), ["000", "001"]);
     }
 
     #[test]

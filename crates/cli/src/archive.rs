@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use cutwater_api::Subject;
-use cutwater_archive::Options;
-use cutwater_protocol::examine::Question;
+use cutwater_archive::{Moment, Options};
+use cutwater_protocol::{Cut, examine::Question};
 use cutwater_topology::Shard;
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
@@ -56,7 +56,7 @@ pub fn examine<T: DeserializeOwned>(
     tenant: Option<&str>,
     question: Question,
 ) -> Result<T> {
-    let time = at.map(parse_time).transpose().map_err(|help| anyhow!("with --archive, --at is a time: {help}"))?;
+    let time = at.map(parse_moment).transpose().map_err(|help| anyhow!("with --archive, --at is a time: {help}"))?;
     let json = cutwater_archive::Archive::open(url)?.examine(time, asker(tenant)?, question, scratch()?.path())?;
     Ok(serde_json::from_slice(&json)?)
 }
@@ -70,6 +70,13 @@ pub fn asker(tenant: Option<&str>) -> Result<&str> {
 /// A folder for the sources' rows during a replay.
 pub fn scratch() -> Result<TempDir> {
     TempDir::with_prefix("cutwater-replay-").context("cannot make a temporary folder")
+}
+
+/// A time, or a cursor that was read from an archive.
+pub fn parse_moment(text: &str) -> Result<Moment, &'static str> {
+    let cursor = text.rsplit_once('/').and_then(|(time, cut)| Some((time, Some(Cut(cut.parse().ok()?)))));
+    let (time, cut) = cursor.unwrap_or((text, None));
+    Ok(Moment { time: parse_time(time)?, cut })
 }
 
 /// In milliseconds since 1970.

@@ -1,9 +1,10 @@
 //! `cutwater changes`: a query's diffs between two past times, from an archive.
 
 use anyhow::Result;
+use cutwater_archive::Moment;
 
 use crate::{
-    archive::{asker, parse_time, scratch},
+    archive::{asker, parse_moment, scratch},
     remote::print_json,
 };
 
@@ -21,11 +22,11 @@ pub struct Changes {
     #[arg(long, value_name = "URL")]
     archive: String,
     /// Begin after the last cut at or before this time
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    from: u64,
+    #[arg(long, value_name = "TIME", value_parser = parse_moment)]
+    from: Moment,
     /// End with the last cut at or before this time [default: with the archive's last]
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    to: Option<u64>,
+    #[arg(long, value_name = "TIME", value_parser = parse_moment)]
+    to: Option<Moment>,
 }
 
 impl Changes {

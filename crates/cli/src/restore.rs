@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use cutwater_archive::Archive;
+use cutwater_archive::{Archive, Moment};
 use cutwater_log::{Backup, Summary};
 use cutwater_membership::Origin;
 use cutwater_protocol::format_time;
@@ -23,7 +23,7 @@ use serde_json::json;
 
 use crate::{
     Listing,
-    archive::parse_time,
+    archive::parse_moment,
     backup_target::{STANDARD_STREAM, verify},
     data_dir::DataDir,
     init::PERMIT,
@@ -50,8 +50,8 @@ pub struct Restore {
     #[arg(long, value_name = "URL")]
     archive: Option<String>,
     /// Restore the archive's last cut at or before this time, as in 2027-01-04T09:30:00Z [default: its last cut]
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    at: Option<u64>,
+    #[arg(long, value_name = "TIME", value_parser = parse_moment)]
+    at: Option<Moment>,
     /// Only read the archive, and leave it to the cluster that it has. This is for a rehearsal
     #[arg(long)]
     as_copy: bool,

@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use cutwater_log_client::cut_follower::slot;
 use cutwater_protocol::{
-    EntryId,
+    Cut, EntryId,
     log::{
         Reply,
         archive::{Point, SpanPage},
@@ -204,8 +204,12 @@ impl Replayer {
         catalog_of(&self.logs[&Publisher::Registry].state, &self.header)
     }
 
-    /// Takes the cuts of a segment that it lacks, up to a time, and holds only a page at a time. Returns whether it has left any out.
-    pub fn advance(&mut self, segment: impl Iterator<Item = io::Result<SpanPage>>, limit: u64) -> io::Result<bool> {
+    /// Takes the cuts of a segment that it lacks, up to a time and number, and holds only a page at a time. Returns whether it has left any out.
+    pub fn advance(
+        &mut self,
+        segment: impl Iterator<Item = io::Result<SpanPage>>,
+        limit: (u64, Cut),
+    ) -> io::Result<bool> {
         let (before, mut is_limited) = (self.cuts().cut, false);
         for page in segment {
             let page = page?;
@@ -249,8 +253,8 @@ impl Replayer {
         !self.cuts.queue.is_empty()
     }
 
-    /// Takes the next cut that is queued, unless it is after a time. Gives the exact changes of the sources' rows.
-    pub fn step(&mut self, limit: u64) -> io::Result<Option<Vec<(Output, Changes)>>> {
+    /// Takes the next cut that is queued, unless it is after those. Gives the exact changes of the sources' rows.
+    pub fn step(&mut self, limit: (u64, Cut)) -> io::Result<Option<Vec<(Output, Changes)>>> {
         let (before, mut changes) = (self.cuts().cut, Vec::new());
         while self.cuts().cut == before {
             let Some((end, data)) = self.cuts.queue.front().cloned() else { return Ok(None) };
@@ -300,11 +304,11 @@ impl Replayer {
         backup::write(out, &Header { id, at: (point.epoch, point.cut), sources, ..self.header }, pages)
     }
 
-    /// Applies an entry of the cut log, unless it is after a time. Gives the logs that it moves. A new leader's first has no data,
+    /// Applies an entry of the cut log, unless it is after those. Gives the logs that it moves. A new leader's first has no data,
     /// and is no cut.
-    fn take_cut(&mut self, end: EntryId, data: &[u8], limit: u64) -> io::Result<Option<Vec<Publisher>>> {
+    fn take_cut(&mut self, end: EntryId, data: &[u8], limit: (u64, Cut)) -> io::Result<Option<Vec<Publisher>>> {
         let entry = if data.is_empty() { CutEntry::default() } else { CutEntry::decode(data).map_err(invalid)? };
-        if self.cuts().time.max(entry.time) > limit {
+        if (self.cuts().time.max(entry.time), self.cuts().cut.next()) > limit {
             return Ok(None);
         }
         let (before, heads) =

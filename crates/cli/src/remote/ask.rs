@@ -21,7 +21,7 @@ use crate::counted;
 pub struct Ask {
     #[command(flatten)]
     text: Text,
-    /// Ask at this cursor, or with --archive at this time [default: at a cut with every acknowledged write, or the archive's last]
+    /// Ask at this cursor, or with --archive also at this time [default: at a cut with every acknowledged write, or the archive's last]
     #[arg(long, value_name = "CURSOR|TIME", allow_hyphen_values = true)]
     at: Option<String>,
     /// Ask this archive, and no cluster

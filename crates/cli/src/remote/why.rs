@@ -50,7 +50,7 @@ pub struct Why {
     /// Whose query it is [default: the operator's, or the token's tenant's]
     #[arg(long, short, value_name = "NAME", env = "CUTWATER_TENANT")]
     tenant: Option<String>,
-    /// Explain it at this cursor, or with --archive at this time [default: at the latest cut]
+    /// Explain it at this cursor, or with --archive also at this time [default: at the latest cut]
     #[arg(long, value_name = "CURSOR|TIME", allow_hyphen_values = true)]
     at: Option<String>,
     /// Ask this archive, and no cluster

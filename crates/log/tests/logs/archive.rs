@@ -8,6 +8,7 @@ use std::{
 };
 
 use cutwater_log::{Replayer, Settings, scan_cuts};
+use cutwater_protocol::Cut;
 use cutwater_protocol::log::{
     Reply, Request, Tip, Transaction,
     archive::{ArchiveChange, ArchiveNote, Point, Span, SpanPage, Standing},
@@ -202,7 +203,7 @@ fn run(seed: u64) -> usize {
     let (mut rows, mut history) = (rows_of(&stepped), BTreeMap::new());
     for segment in &segments {
         stepped.enqueue(pages(segment)).unwrap();
-        while let Some(changes) = stepped.step(u64::MAX).unwrap() {
+        while let Some(changes) = stepped.step((u64::MAX, Cut(u64::MAX))).unwrap() {
             for (output, changes) in changes {
                 let Publisher::Source(SourceId(source)) = output.publisher else { panic!("{output:?}") };
                 apply(&mut rows, source, output.relation, &changes);
@@ -222,7 +223,7 @@ fn run(seed: u64) -> usize {
     let tried = cluster.world.rng().choose_multiple(changed.map(|(it, _)| it), 6);
     let divided = tried.into_iter().filter(|&(&time, &expected)| {
         let (mut replayer, mut saved) = (load(&backup), Vec::new());
-        segments.iter().find(|segment| replayer.advance(pages(segment), time).unwrap());
+        segments.iter().find(|segment| replayer.advance(pages(segment), (time, Cut(u64::MAX))).unwrap());
         assert_eq!((replayer.point().cut, digest(rows_of(&replayer))), expected);
         replayer.save(2, &mut saved).unwrap();
         let restored = load(&saved);

@@ -171,6 +171,21 @@ fn the_floor_rises_while_a_full_disk_refuses_writes() {
 }
 
 #[test]
+fn the_steady_time_keeps_its_rate_through_leaps_of_the_calendar_and_new_leaders() {
+    let mut cluster = Cluster::keeping(RETENTION);
+    cluster.settle();
+    let (first, began) = (cluster.status().steady, cluster.world.now());
+    for (round, clock_error) in [3_600_000, 0, 0, -3_600_000, 7_200_000, 0].into_iter().enumerate() {
+        cluster.servers.iter().for_each(|&server| cluster.world.set_clock_error(server, clock_error));
+        cluster.world.run_for(5 * SECOND);
+        cluster.world.restart(cluster.servers[round % 3]);
+        cluster.world.run_for(5 * SECOND);
+    }
+    let counted = Duration::from_millis(cluster.status().steady - first);
+    assert!(counted.abs_diff(cluster.world.now() - began) < 2 * SECOND, "{counted:?}");
+}
+
+#[test]
 fn a_clock_that_was_ahead_for_a_moment_neither_makes_a_lag_nor_hides_one() {
     let mut cluster = cluster_with(program(None, |latest| latest));
     let lag = |cluster: &mut Cluster| cluster.status().nodes.values().flatten().map(|node| node.lag).max().unwrap();
