@@ -180,6 +180,8 @@ struct Archiver {
     has_worked: bool,
     /// Whether it has looked for holes, and any that it has found is in the chain.
     is_checked: bool,
+    /// Whether its last attempt to add cuts has failed.
+    is_stuck: bool,
     is_standing_by: bool,
     /// The last pause that it has made for a restore: the record at which that was asked for, and its end.
     pause: Option<(u64, Instant)>,
@@ -217,6 +219,7 @@ impl Archiver {
             id,
             has_worked: false,
             is_checked: false,
+            is_stuck: false,
             is_standing_by: false,
             pause: None,
             active: None,
@@ -272,14 +275,18 @@ impl Archiver {
             }
             return Ok(INTERVAL);
         }
-        self.pruner.iter_mut().for_each(|pruner| pruner.poll(&self.archive, archives.time));
+        // What is kept is counted back from the chain's end, unless that cannot move on. The store may be full.
+        let time = if self.is_stuck { archives.time } else { head.record.last.time };
+        self.pruner.iter_mut().for_each(|pruner| pruner.poll(&self.archive, time));
         let has_hole = active.is_none() && !is_ending && self.mark_hole(&mut head.record)?;
         let backup = match active {
             Some((_, backup)) => backup,
             None => self.archive.latest_backup(&head.record)?,
         };
         let is_due = is_ending || has_hole || age >= IDLE_MILLISECONDS || matches!(self.backup, BackupJob::Taken(_));
-        self.extend_run(head, backup, is_due, (&archives, &tip))
+        let outcome = self.extend_run(head, backup, is_due, (&archives, &tip));
+        self.is_stuck = outcome.is_err();
+        outcome
     }
 
     /// Looks for a hole, unless it has. If there is one, it has the run go on from the last record as one without a backup.

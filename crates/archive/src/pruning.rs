@@ -44,7 +44,7 @@ impl Pruner {
         self.began = None;
     }
 
-    /// Begins to prune if that is due, given the time of the cluster's latest cut.
+    /// Begins to prune if that is due, given the time of a late cut.
     pub(crate) fn poll(&mut self, archive: &Archive, time: u64) {
         let interval = LONGEST_INTERVAL.min(self.keep / BACKUPS_PER_KEEP);
         if self.began.is_some_and(|it| it.elapsed() < interval) || self.job.as_ref().is_some_and(|it| !it.is_finished())

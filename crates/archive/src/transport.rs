@@ -42,7 +42,8 @@ struct Transport {
 #[async_trait]
 impl HttpService for Transport {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if !request.body().is_empty() {
+        // The library's `is_empty` is the wrong way round for an object's bytes.
+        if request.body().content_length() > 0 {
             let time = self.timeout + Duration::from_secs_f64(request.body().content_length() as f64 / SLOWEST_UPLOAD);
             let upload = async { whole(self.uploads.execute(request).await?, |_| true).await };
             return tokio::time::timeout(time, upload)
