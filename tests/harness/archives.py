@@ -1,7 +1,10 @@
 """An archive, with the commands that write and read it."""
 
+import base64
 import json
+import os
 import shutil
+import signal
 import subprocess
 from collections.abc import Mapping
 from datetime import datetime
@@ -14,8 +17,17 @@ from .steps import status
 from .waiting import HarnessError, eventually
 
 
+BLOBS = {"s.dl": ".decl blob(text: symbol)", "network.toml": 'sources.s.schema = "s.dl"'}
+
+
 def seconds(time: str) -> float:
     return datetime.fromisoformat(time).timestamp()
+
+
+def load(cluster: Cluster, writes: int) -> None:
+    """Gives `blob` of the source `s` 4 MB with each write. That does not compress, so every third fills a part."""
+    for _ in range(writes):
+        cluster.write("s", insert={"blob": [[base64.b64encode(os.urandom(600_000)).decode()] for _ in range(5)]})
 
 
 class Archive:
@@ -30,13 +42,19 @@ class Archive:
         """An archiver of its cluster, or of another."""
         # It inherits no variable that could name another store, or other credentials.
         access = (cluster or self.cluster).access().items()
-        inherited = {name: value for name, value in access if name.startswith(("CUTWATER_", "LD_PRELOAD"))}
+        inherited = {name: value for name, value in access if name.startswith(("CUTWATER_", "LD_PRELOAD", "AHEAD"))}
         words = [self.cluster.binary, "archive", "--to", self.url, *flags]
         return Command(*words, environment=inherited | self.environment)
 
     def note(self, cluster: Cluster | None = None) -> dict[str, Any]:
         """What the status says of it."""
         return dict(*status(cluster or self.cluster).get("archives", []))
+
+    def stop(self, archiver: Command) -> None:
+        """Ends an archiver once it has added the latest cuts."""
+        self.catch_up()
+        archiver.process.terminate()
+        archiver.process.wait()
 
     def catch_up(self, cluster: Cluster | None = None) -> str:
         """Waits until it has a cut that is later than all so far, and gives the time of the latest before the call."""
@@ -83,3 +101,16 @@ class Archive:
         printed = {self.run("restore", "--data", new.data(host + 1), *flags) for host in range(hosts)}
         assert len(printed) == 1, f"the hosts have restored different cuts: {printed}"
         return new, json.loads(printed.pop())
+
+
+def start_with_parts(archive: Archive, where: str) -> Command:
+    """Gives an archiver whose first "backup", or else one of whose records, is to have a part."""
+    if where == "backup":
+        load(archive.cluster, 4)
+        return archive.start()
+    archiver = archive.start()
+    archive.catch_up()
+    archiver.signal(signal.SIGSTOP)
+    load(archive.cluster, 4)
+    archiver.signal(signal.SIGCONT)
+    return archiver

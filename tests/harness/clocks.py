@@ -1,5 +1,16 @@
 """Wrong clocks, as libraries for `LD_PRELOAD`."""
 
+import time
+from datetime import datetime
+from functools import partial
+
+import pytest
+
+from .cluster import Cluster
+from .faults import library
+from .steps import status
+from .waiting import eventually
+
 # The time of day is ahead by as many seconds as the file that AHEAD names has bytes.
 FAST_CLOCK = r"""
 #define _GNU_SOURCE
@@ -36,3 +47,21 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
     return result;
 }
 """
+
+
+class FastClock:
+    """The time of day of all that a test starts from now on."""
+
+    def __init__(self, cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+        self.cluster, self.file = cluster, cluster.folder / "ahead"
+        monkeypatch.setenv("LD_PRELOAD", library(cluster, FAST_CLOCK))
+        monkeypatch.setenv("AHEAD", str(self.file))
+        # Its tokens outlast a leap.
+        monkeypatch.setattr(cluster, "token", partial(cluster.token, seconds=86_400))
+
+    def leap(self, seconds: float = 0) -> None:
+        """Sets it two hours ahead until a cut has that time, and for so many seconds more, and corrects it."""
+        self.file.write_bytes(bytes(7200))
+        eventually(lambda: datetime.fromisoformat(status(self.cluster)["time"]).timestamp() > time.time() + 3600)
+        time.sleep(seconds)
+        self.file.unlink()

@@ -8,6 +8,7 @@ import random
 import subprocess
 import tempfile
 import threading
+from collections.abc import Callable
 from contextlib import closing, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -34,12 +35,14 @@ class S3:
 
     In the `mode` "down" the proxy closes every connection. In "flaky" it throttles some requests, and cuts off the
     responses to others after they have taken effect. In "careless" it hides that an object was there already.
+    `intercept` gets each request's method and path first, and may give a status and an error's code to answer with.
     """
 
     def __init__(self, weed: str) -> None:
         port = _claim_ports()
         self.folder, self.port = Path(tempfile.mkdtemp(prefix="s3-")), port
         self.mode: Literal["pass", "down", "flaky", "careless"] = "pass"
+        self.intercept: Callable[[str, str], tuple[int, str] | None] = lambda _method, _path: None
         self.faults, self.random = 0, random.Random(80)
         identity = {"name": "a", "credentials": [{"accessKey": KEY, "secretKey": SECRET}], "actions": ["Admin"]}
         (self.folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
@@ -55,7 +58,8 @@ class S3:
         eventually(lambda: self.status(port + 3, "POST", f"/buckets/{BUCKET}/") == 201)
         eventually(lambda: self.status(port + 1, "GET", f"/dir/assign?collection={BUCKET}") == 200)
         eventually(lambda: self.status(port, "GET", "/healthz") == 200)
-        proxy = ThreadingHTTPServer(("127.0.0.1", 0), type("Handler", (_Handler,), {"s3": self}))
+        server = type("Server", (ThreadingHTTPServer,), {"request_queue_size": 64})
+        proxy = server(("127.0.0.1", 0), type("Handler", (_Handler,), {"s3": self}))
         threading.Thread(target=proxy.serve_forever, daemon=True).start()
         self.url = f"s3://{BUCKET}/some path"
         self.environment = {
@@ -82,6 +86,10 @@ class _Handler(BaseHTTPRequestHandler):
         fault = self.s3.random.choice(["throttle", "lose", "cut", *[None] * 9]) if mode == "flaky" else None
         self.s3.faults += fault is not None
         if mode == "down":
+            return
+        if refusal := self.s3.intercept(self.command, self.path):
+            body = f"<Error><Code>{refusal[1]}</Code></Error>".encode()
+            self.respond(refusal[0], [("Content-Length", str(len(body)))], body)
             return
         if fault == "throttle":
             self.respond(503, [("Content-Length", str(len(SLOW_DOWN)))], SLOW_DOWN * (self.command != "HEAD"))
