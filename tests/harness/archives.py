@@ -16,7 +16,6 @@ from .command import Command
 from .steps import status
 from .waiting import HarnessError, eventually
 
-
 BLOBS = {"s.dl": ".decl blob(text: symbol)", "network.toml": 'sources.s.schema = "s.dl"'}
 
 

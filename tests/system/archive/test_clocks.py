@@ -47,10 +47,12 @@ def test_nothing_is_pruned_early(monkeypatch):
     clock = FastClock(cluster := Cluster(BLOBS), monkeypatch)
     with cluster:
         archive = Archive(cluster)
-        archive.start("--keep", "1h")
+        archiver = archive.start("--keep", "48s")
         archive.catch_up()
         early = archive.catch_up()
-        clock.leap(5)
+        eventually(lambda: archiver.said().count("a backup is archived") >= 2)
+        # Pruning is due every 12 s.
+        clock.leap(16)
         assert archive.try_restore("--at", early).returncode == 0
 
 

@@ -1,4 +1,4 @@
-"""Silences, lags and ages are right after the clocks were two hours ahead for a moment, though the cuts' time then stands."""
+"""Silences, lags and ages are right after the clocks were two hours ahead for a moment."""
 
 import time
 
