@@ -63,6 +63,8 @@ const RESPONSE_EXPECTED: Duration = Duration::from_millis(800);
 const LONGEST_SILENCE: Duration = Duration::from_secs(1);
 /// The latest interval is one part in so many of that mean, as in TCP's smoothed round trip (RFC 6298).
 const INTERVAL_PARTS: u32 = 8;
+/// The same while a standby's batches flow. Each stands for many cuts, so the mean would be seconds late in falling after a lull.
+const BATCH_INTERVAL_PARTS: u32 = 2;
 /// A standby stops batching once it has been read for this long. Readers that only avoid a stall have gone back by then.
 const READ_FOR_LONG: Duration = Duration::from_secs(1);
 /// A copy counts as busy for this long after it has said so.
@@ -318,7 +320,8 @@ impl Follower {
         if !mid_cut {
             let interval = interval.min(LONGEST_SILENCE);
             self.last_cut = now;
-            self.mean_interval = (self.mean_interval * (INTERVAL_PARTS - 1) + interval) / INTERVAL_PARTS;
+            let parts = if batches_flow { BATCH_INTERVAL_PARTS } else { INTERVAL_PARTS };
+            self.mean_interval = (self.mean_interval * (parts - 1) + interval) / parts;
         }
     }
 
