@@ -25,7 +25,7 @@ def assert_goes_on(cluster):
 def test_folders_open_with_their_rows_queries_producers_and_cursors(name):
     with Stored(name) as cluster:
         cluster.assert_serves_the_same()
-        assert cluster.ok("operator", "GET", "/v1/status")["format"] == 12
+        assert cluster.ok("operator", "GET", "/v1/status")["format"] == 13
         cluster.crash()
         cluster.start()
         cluster.assert_serves_the_same()
@@ -53,7 +53,7 @@ def test_a_backup_is_restored_with_its_rows_queries_and_producers(name):
     assert restored.returncode == 0, restored.stderr
     with cluster:
         cluster.assert_serves_the_same(has_history=False)
-        assert json.loads((cluster.data() / "cluster.json").read_text())["format"] == 12
+        assert json.loads((cluster.data() / "cluster.json").read_text())["format"] == 13
         assert_goes_on(cluster)
 
 
