@@ -60,7 +60,8 @@ impl From<Cuts4> for Cuts {
 impl From<Cuts5> for Cuts {
     fn from(Cuts5(earlier, failed): Cuts5) -> Self {
         let failed = failed.into_iter().map(|(program, (gaps, failure, time))| {
-            (program, cuts::ProgramGaps { attempt: Default::default(), gaps, failure: (failure.into(), time) })
+            let failure = (failure.into(), time);
+            (program, cuts::ProgramGaps { attempt: Default::default(), gaps, failure, failed_steady: None })
         });
         Cuts { failed: failed.collect(), ..earlier.into() }
     }

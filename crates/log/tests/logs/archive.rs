@@ -8,6 +8,7 @@ use std::{
 };
 
 use cutwater_log::{Replayer, Settings, scan_cuts};
+use cutwater_protocol::Cut;
 use cutwater_protocol::log::{
     Reply, Request, Tip, Transaction,
     archive::{ArchiveChange, ArchiveNote, Point, Span, SpanPage, Standing},
@@ -80,7 +81,7 @@ fn archive(cluster: &mut Cluster, after: Point, tip: &Tip) -> (Vec<SpanPage>, Po
         let reply = ask(cluster, Request::Span(Span { log, after: after.cut, through, token }));
         let Reply::Span(page) = reply else { panic!("the floor has not waited for the archive: {reply:?}") };
         if log == Publisher::Cuts {
-            let (more, time) = scan_cuts(&page).unwrap();
+            let (more, time, _) = scan_cuts(&page).unwrap();
             moved.extend(more);
             through.time = through.time.max(time);
         }
@@ -91,7 +92,22 @@ fn archive(cluster: &mut Cluster, after: Point, tip: &Tip) -> (Vec<SpanPage>, Po
         pages.push(page);
     }
     let (name, hold, standing) = ("archive".to_owned(), Duration::from_secs(3600), Standing::Continues);
-    let note = ArchiveNote { id: 1, name, exists: true, last: through, complete_through: 0, gaps: 0, hold, standing };
+    let Reply::Archives(known) = ask(cluster, Request::Archives(None)) else { panic!("no archives") };
+    let note = ArchiveNote {
+        id: 1,
+        name,
+        exists: true,
+        last: through,
+        complete_through: 0,
+        gaps: 0,
+        hold,
+        standing,
+        steady: Some(tip.steady),
+        endpoint: None,
+        cluster: Some(known.cluster),
+        record: None,
+        aliases: Vec::new(),
+    };
     while !matches!(
         ask(cluster, Request::Archives(Some(ArchiveChange::Note(note.clone())))),
         Reply::Archives(archives) if archives.notes == [note.clone()]
@@ -187,7 +203,7 @@ fn run(seed: u64) -> usize {
     let (mut rows, mut history) = (rows_of(&stepped), BTreeMap::new());
     for segment in &segments {
         stepped.enqueue(pages(segment)).unwrap();
-        while let Some(changes) = stepped.step(u64::MAX).unwrap() {
+        while let Some(changes) = stepped.step((u64::MAX, Cut(u64::MAX))).unwrap() {
             for (output, changes) in changes {
                 let Publisher::Source(SourceId(source)) = output.publisher else { panic!("{output:?}") };
                 apply(&mut rows, source, output.relation, &changes);
@@ -207,7 +223,7 @@ fn run(seed: u64) -> usize {
     let tried = cluster.world.rng().choose_multiple(changed.map(|(it, _)| it), 6);
     let divided = tried.into_iter().filter(|&(&time, &expected)| {
         let (mut replayer, mut saved) = (load(&backup), Vec::new());
-        segments.iter().find(|segment| replayer.advance(pages(segment), time).unwrap());
+        segments.iter().find(|segment| replayer.advance(pages(segment), (time, Cut(u64::MAX))).unwrap());
         assert_eq!((replayer.point().cut, digest(rows_of(&replayer))), expected);
         replayer.save(2, &mut saved).unwrap();
         let restored = load(&saved);
