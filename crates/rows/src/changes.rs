@@ -14,7 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    Chunk, Row, Value,
+    Chunk, Row, STREAM_CHUNK_BYTES, Value,
     chunk::{self, MAX_EXPANSION, MAX_ROWS, MIN_ROWS},
     packed::{self, Packer},
 };
@@ -142,6 +142,20 @@ impl Changes {
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = (Sign, Row<'_>)> + Clone {
         packed::entries(if self.is_plain() { &self.bytes } else { self.expanded.get_or_init(|| self.pack().into()) })
+    }
+
+    /// The rows that are wanted, which is asked once for each, in order. A list without deletes keeps its chunks.
+    pub fn filter_signed(&self, mut is_wanted: impl FnMut(Sign, Row<'_>) -> bool) -> Changes {
+        if self.growth() == self.len() as i64 {
+            return self.filter(|row| is_wanted(Sign::Insert, row));
+        }
+        let mut kept = ChangesBuilder::default();
+        self.for_each(|sign, row| {
+            if is_wanted(sign, row) {
+                kept.push(sign, row);
+            }
+        });
+        kept.finish().coded(STREAM_CHUNK_BYTES)
     }
 
     /// The same rows with the opposite signs.

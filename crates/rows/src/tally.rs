@@ -8,7 +8,7 @@ use std::hash::BuildHasher;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 
-use crate::{Changes, ChangesBuilder, Row, STREAM_CHUNK_BYTES, Sign};
+use crate::{Changes, Row, Sign};
 
 /// Forgotten rows are swept out once they outnumber both the counted ones and this.
 const SWEEP_ROWS: usize = 1024;
@@ -64,24 +64,22 @@ impl Tally {
     /// own deletes go in. So lists that are passed newest first give their net effect, and only deletes are ever held.
     pub fn cancel(&mut self, changes: &Changes) -> Changes {
         let (has_deletes, has_later_deletes) = (changes.growth() < changes.len() as i64, !self.is_empty());
-        let mut is_kept = |sign, row: Row<'_>| {
-            if sign == Sign::Delete {
-                self.add(sign, row);
-                return false;
-            }
-            let delete = self.find(row).filter(|&at| self.slots[at].count < 0);
-            delete.map(|at| self.change(at, 1)).is_none()
-        };
-        if !has_deletes {
-            return if has_later_deletes { changes.filter(|row| is_kept(Sign::Insert, row)) } else { changes.clone() };
+        if !has_deletes && !has_later_deletes {
+            return changes.clone();
         }
-        let mut kept = ChangesBuilder::default();
-        changes.for_each(|sign, row| {
-            if is_kept(sign, row) {
-                kept.push(sign, row);
+        changes.filter_signed(|sign, row| match sign {
+            Sign::Delete => {
+                self.add(sign, row);
+                false
             }
-        });
-        kept.finish().coded(STREAM_CHUNK_BYTES)
+            Sign::Insert => !self.take_delete(row),
+        })
+    }
+
+    /// Takes out one delete of a row, and returns whether it had any.
+    pub fn take_delete(&mut self, row: Row<'_>) -> bool {
+        let delete = self.find(row).filter(|&at| self.slots[at].count < 0);
+        delete.map(|at| self.change(at, 1)).is_some()
     }
 
     /// The sum of a row's signs.

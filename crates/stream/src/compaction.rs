@@ -20,7 +20,7 @@ use cutwater_topology::{Layout, Node, NodeKind, Publisher};
 use crate::{
     content::Content,
     files::{Block, Manifest, SnapshotId, StreamFiles, Unsealed},
-    fold::{fold, newest_first},
+    fold::{HELD_BYTES, Layers, fold},
 };
 
 /// A recovered stream drops no history for so long, as the readers that start with it may have chosen a cut that the floor then passes.
@@ -260,7 +260,8 @@ impl Compacted {
     /// It fails with `StorageFull` rather than take the last of the disk.
     fn fold(&mut self, files: &StreamFiles, id: SnapshotId) -> io::Result<()> {
         let (deltas, mut unsynced) = (sealed_above_base(&self.manifest, files)?, 0);
-        let written = files.write_snapshot(id, fold(&self.snapshot, newest_first(&deltas), id.cut), |block| {
+        let layers = Layers { snapshot: &self.snapshot, deltas: &deltas, tail: &[] };
+        let written = files.write_snapshot(id, fold(&*files.disk, layers, id.cut, HELD_BYTES)?, |block| {
             unsynced += block.size();
             if unsynced >= SYNCED_BYTES {
                 files.disk.check_room_to_compact(std::mem::take(&mut unsynced) as u64)?;

@@ -30,6 +30,7 @@ mod recovery;
 mod rejoin;
 mod relay;
 mod snapshot;
+mod spilling;
 mod stream;
 pub mod trace;
 
@@ -41,4 +42,5 @@ pub use outlet::Outlet;
 pub use payload::{Payload, Sharding};
 pub use pieces::Piece;
 pub use relay::{RelayClient, RelayEvent, Tracker};
+pub use spilling::{Lists, SpillingTally};
 pub use stream::{Draft, FirstSnapshot, Stream};

@@ -14,7 +14,7 @@ use crate::{
     compaction::{Policy, sealed_above_base},
     content::Content,
     files::{Manifest, SnapshotId, StreamFiles},
-    fold::{fold, newest_first},
+    fold::{HELD_BYTES, Layers, fold},
     frame::{Chunk, GAP},
     recovery::{Recovered, recover},
 };
@@ -158,7 +158,8 @@ impl Stream {
         let (snapshot, tail) = (content.snapshot.clone(), content.tail.chunks.clone());
         let mut deltas = sealed_above_base(&content.manifest, &self.files)?;
         deltas.extend(content.unsealed_blocks().cloned());
-        for chunk in fold(&snapshot, tail.into_iter().rev().map(Ok).chain(newest_first(&deltas)), cut) {
+        let (disk, layers) = (self.files.disk.clone(), Layers { snapshot: &snapshot, deltas: &deltas, tail: &tail });
+        for chunk in fold(&*disk, layers, cut, HELD_BYTES)? {
             let Chunk { relation, changes, .. } = chunk?;
             let selected = (relation != GAP).then(|| select(relation, changes.clone().into_changes()));
             if let Some(selected) = selected.filter(|rows| !rows.is_empty()) {

@@ -5,8 +5,8 @@ use std::io;
 use cutwater_engine::{DeltaRules, Evaluator, Part};
 use cutwater_plan::RelationId;
 use cutwater_rows::Digest;
-use cutwater_runtime::mib;
-use cutwater_stream::{Arrival, Payload};
+use cutwater_runtime::{Disk, mib};
+use cutwater_stream::{Arrival, Lists, Payload, SpillingTally};
 
 /// Rows are decompressed and counted about so many bytes at a time.
 const COUNTED_BYTES: usize = mib(64);
@@ -14,7 +14,7 @@ const COUNTED_BYTES: usize = mib(64);
 /// The rows of some cuts, and perhaps some of the next.
 #[derive(Default)]
 pub(super) struct Backlog {
-    pub(super) lists: Vec<(usize, Payload)>,
+    pub(super) lists: Lists,
     /// How many of those are of whole cuts.
     whole: usize,
     bytes: u64,
@@ -56,18 +56,39 @@ impl Replay {
         Replay { evaluator, digest }
     }
 
+    /// Evaluates the rows of a load, a part at a time, and commits that.
+    pub(super) fn load(mut self, mut rows: SpillingTally, disk: &dyn Disk) -> io::Result<Replay> {
+        while let Some(lists) = rows.take_part(disk)? {
+            self.push(lists);
+            self.count();
+        }
+        self.commit()
+    }
+
     /// Evaluates some rows as one transaction, and commits that.
     pub(super) fn apply(mut self, mut rows: Backlog) -> io::Result<Replay> {
         rows.lists.sort_by_key(|&(input, _)| input);
+        self.push(rows.lists);
+        self.commit()
+    }
+
+    fn push(&mut self, lists: Lists) {
         let mut queued = 0;
-        for (input, rows) in rows.lists {
+        for (input, rows) in lists {
             if queued >= COUNTED_BYTES {
-                assert_eq!(self.evaluator.pull(), None, "a result without a cut");
+                self.count();
                 queued = 0;
             }
             queued += rows.size();
             self.evaluator.push(Part::Rows(RelationId(input), rows.into_changes()));
         }
+    }
+
+    fn count(&mut self) {
+        assert_eq!(self.evaluator.pull(), None, "a result without a cut");
+    }
+
+    fn commit(mut self) -> io::Result<Replay> {
         self.evaluator.push(Part::End);
         while let Some(part) = self.evaluator.pull() {
             if let Part::Rows(output, rows) = part {

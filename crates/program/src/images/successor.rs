@@ -9,10 +9,15 @@ use cutwater_engine::{DeltaRules, Patience};
 use cutwater_protocol::{Cut, Epoch, Marks, Tenants};
 use cutwater_rows::Digest;
 use cutwater_runtime::{Instant, Io, Job, mib};
-use cutwater_stream::{Arrival, Inlet};
+use cutwater_stream::{Arrival, Inlet, SpillingTally};
 
 use super::replay::{Backlog, Replay, doubt};
-use crate::{Setup, filter::Filter, limits::Standing, staging::Staging};
+use crate::{
+    Setup,
+    filter::Filter,
+    limits::Standing,
+    staging::{Staging, tally_for_load},
+};
 
 /// The last round is of cuts for which the copy has done at most this much work: a few milliseconds.
 const LAST_ROUND_WORK: u64 = 500_000;
@@ -26,7 +31,7 @@ pub(super) struct Successor {
     pub(super) inlet: Option<Inlet>,
     start: (Epoch, Cut),
     absent: Tenants,
-    snapshot: Backlog,
+    snapshot: SpillingTally,
     /// What the copy has been given since the last round began, and its work up to there.
     lag: Backlog,
     lag_limit: u64,
@@ -61,7 +66,7 @@ impl Successor {
             inlet: Some(Inlet::pinned(setup.inputs.clone(), start).scoped(&setup.scopes).taken_early()),
             start,
             absent: absent.clone(),
-            snapshot: Backlog::default(),
+            snapshot: tally_for_load(setup.program.memory),
             lag: Backlog::default(),
             lag_limit: live.bytes().max(LEAST_LAG_LIMIT),
             work: live.work(),
@@ -120,11 +125,12 @@ impl Successor {
         while inlet.released().is_none()
             && let Some(arrival) = inlet.release_early(cut)
         {
-            self.snapshot.add(Filter::Without(self.absent.clone()).apply(
+            self.snapshot.take(Filter::Without(self.absent.clone()).apply(
                 &setup.program.tenant_columns,
                 arrival,
                 |_| (),
             ));
+            self.snapshot.spill_if_full(&*io.disk())?;
         }
         if inlet.released().is_none() {
             return if own.floor() > cut { doubt("the floor has passed its cut") } else { Ok(inlet.poll(io)) };
@@ -134,8 +140,9 @@ impl Successor {
             return doubt("its snapshot has other gaps, or is of another history");
         }
         self.inlet.take().iter().for_each(|inlet| inlet.close(io));
-        let (replay, snapshot) = (self.replay.take().expect("it has not begun"), std::mem::take(&mut self.snapshot));
-        self.job = Some(Job::start_in_background(io, move || replay.apply(snapshot)));
+        let (replay, disk) = (self.replay.take().expect("it has not begun"), io.disk());
+        let snapshot = std::mem::replace(&mut self.snapshot, SpillingTally::new(0));
+        self.job = Some(Job::start_in_background(io, move || replay.load(snapshot, &*disk)));
         Ok(Instant::NEVER)
     }
 
