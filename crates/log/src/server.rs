@@ -361,6 +361,7 @@ impl LogServer {
         self.bytes_needed = reserve.total + self.replicas.iter().map(Replica::bytes_stored).sum::<u64>();
         let in_flight = self.replicas.iter().map(Replica::bytes_in_flight).sum::<usize>();
         self.disk.update(io.now(), io.disk().free_bytes()?, reserve, in_flight as u64);
+        self.replicas.iter_mut().for_each(|replica| replica.limit_row_reads(io, self.disk.is_low()));
         self.peers.broadcast(&Envelope::Usage(self.disk.space.usage()), false);
         Ok(())
     }

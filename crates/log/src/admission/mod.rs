@@ -159,6 +159,11 @@ impl DiskAdmission {
         }
     }
 
+    /// Whether the disk was below its low watermark at the last update.
+    pub(crate) fn is_low(&self) -> bool {
+        self.was_low
+    }
+
     /// Counts what another leader has sent, as that has admitted it against the same disk.
     pub(crate) fn count_replicated(&mut self, bytes: usize) {
         self.replicated += bytes as u64;

@@ -67,6 +67,10 @@ impl TableId {
         TableId(2 * relation + usize::from(key.is_some()))
     }
 
+    fn both(relation: usize) -> [TableId; 2] {
+        [TableId(2 * relation), TableId(2 * relation + 1)]
+    }
+
     fn relation(self) -> usize {
         self.0 / 2
     }
@@ -204,7 +208,7 @@ impl Heap {
             let goes = if sign == Sign::Insert { old != row } else { key.is_none() || matches(old) };
             goes.then(|| {
                 changed(Sign::Delete, old);
-                (id.digest(old), record.len(), self.prefixes.as_ref().map_or(0, |prefixes| prefixes.hash(old)))
+                (id.digest(old), record.len(), self.prefixes.as_ref().map(|it| it.hashes(id, old)).unwrap_or_default())
             })
         })?;
         let Table { index, rows, .. } = table;
@@ -212,7 +216,7 @@ impl Heap {
             None => None,
             Some((_, None)) => return Ok(()),
             Some((old, Some((digest, bytes, leading)))) => {
-                self.prefixes.iter_mut().for_each(|prefixes| prefixes.remove(id, leading, old));
+                self.prefixes.iter_mut().for_each(|prefixes| prefixes.remove(id, &leading, old));
                 (self.digest, *rows) = (self.digest.wrapping_sub(digest), *rows - 1);
                 self.segments.remove(old, bytes);
                 Some(old)
@@ -404,8 +408,8 @@ impl Heap {
             let new = self.segments.append(table_id, row);
             table.index.replace(hash, old, new);
             if let Some(prefixes) = &mut self.prefixes {
-                prefixes.remove(table_id, prefixes.hash(row), old);
                 prefixes.insert(table_id, row, new);
+                prefixes.remove(table_id, &prefixes.hashes(table_id, row), old);
             }
             self.segments.remove(old, record.len());
         }

@@ -143,6 +143,10 @@ impl Segment {
         self.file.as_ref().map(|(shared, _)| shared)
     }
 
+    pub(super) fn id(&self) -> u64 {
+        self.id
+    }
+
     pub(super) fn size(&self) -> usize {
         self.written + self.unwritten.len()
     }

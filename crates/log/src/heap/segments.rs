@@ -1,6 +1,14 @@
 //! All segments of a heap, in which a row is known by its id.
 
-use std::{io, ops::Range, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
 use cutwater_rows::Row;
@@ -28,7 +36,7 @@ impl RowId {
         RowId((segment * SEGMENT_ROWS + place) as u64)
     }
 
-    fn segment(self) -> usize {
+    pub(super) fn segment(self) -> usize {
         self.0 as usize / SEGMENT_ROWS
     }
 
@@ -45,10 +53,15 @@ impl RowId {
     }
 }
 
+/// What a segment and its frozen copies share: its size once the heap has dropped it, and 0 until then.
+type Dropped = Arc<AtomicU64>;
+
 #[derive(Default)]
 pub(super) struct Segments {
     /// By their numbers. A checkpoint shares each until it changes.
     all: Vec<Option<Arc<Segment>>>,
+    /// By number, for those that have been frozen.
+    dropped: BTreeMap<usize, Dropped>,
     /// The one that takes new rows, unless it is full.
     open: Option<usize>,
     next_file: u64,
@@ -81,9 +94,27 @@ impl Segments {
         self.all.get(number)?.as_ref()
     }
 
-    /// The same segments as they are now, only to be read.
-    pub(super) fn frozen(&self) -> Segments {
-        Segments { all: self.all.clone(), ..Segments::default() }
+    /// Some of the segments as they are now, only to be read.
+    pub(super) fn frozen(&mut self, numbers: impl Iterator<Item = usize>) -> Segments {
+        let mut frozen = Segments { all: vec![None; self.all.len()], ..Segments::default() };
+        for number in numbers {
+            frozen.all[number] = self.all[number].clone();
+            frozen.dropped.insert(number, self.dropped.entry(number).or_default().clone());
+        }
+        frozen
+    }
+
+    /// For frozen ones: lets go of those that are no longer needed.
+    pub(super) fn release(&mut self, is_needed: impl Fn(usize) -> bool) {
+        for (number, _) in self.dropped.extract_if(.., |&number, _| !is_needed(number)) {
+            self.all[number] = None;
+        }
+    }
+
+    /// For frozen ones: the id and the size of each that the heap has dropped since.
+    pub(super) fn dropped(&self) -> impl Iterator<Item = (u64, u64)> {
+        let sizes = self.dropped.iter().map(|(&number, size)| (self.get(number).id(), size.load(Relaxed)));
+        sizes.filter(|&(_, size)| size > 0)
     }
 
     /// Takes a segment, and gives its number.
@@ -102,6 +133,7 @@ impl Segments {
         let segment = self.all[number].take().expect("a segment that is in use");
         assert_eq!(segment.live_bytes, 0, "a segment is dropped with its rows");
         self.open.take_if(|open| *open == number);
+        self.dropped.remove(&number).inspect(|size| size.store(segment.size() as u64, Relaxed));
         self.dead_bytes -= segment.dead_bytes;
         self.forget_reads();
     }

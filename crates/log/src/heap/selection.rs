@@ -1,4 +1,6 @@
 //! The rows of a scope as they were at one time, to be read a page at a time whatever becomes of the heap.
+//!
+//! It keeps only the segments that it has yet to read.
 
 use std::io;
 
@@ -34,11 +36,17 @@ impl Heap {
             self.begin_indexing();
         }
         let rest = if self.is_indexed() || is_small && !scope.is_whole() {
-            Rest::Rows(self.finish_indexing()?.candidates(&scope).into_iter().rev().collect())
+            Rest::Rows(self.candidates(&scope)?.into_iter().rev().collect())
         } else {
             Rest::Segments(self.segments.iter().map(|(number, _)| (number, 0)).collect())
         };
-        Ok(Selection { scope, segments: self.segments.frozen(), rest })
+        let segments = match &rest {
+            Rest::Rows(ids) => {
+                self.segments.frozen(ids.chunk_by(|a, b| a.segment() == b.segment()).map(|same| same[0].segment()))
+            }
+            Rest::Segments(unread) => self.segments.frozen(unread.iter().map(|&(number, _)| number)),
+        };
+        Ok(Selection { scope, segments, rest })
     }
 }
 
@@ -52,6 +60,16 @@ impl Selection {
             Rest::Rows(rows) => rows.is_empty(),
             Rest::Segments(segments) => segments.is_empty(),
         }
+    }
+
+    /// The files that it keeps on the disk though the heap has dropped them, each by its id and with its size.
+    pub(crate) fn pinned_files(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.segments.dropped()
+    }
+
+    /// The memory that its list of rows takes.
+    pub(crate) fn list_bytes(&self) -> u64 {
+        if let Rest::Rows(ids) = &self.rest { (ids.capacity() * size_of::<RowId>()) as u64 } else { 0 }
     }
 
     /// The next rows, of about so many bytes.
@@ -77,6 +95,10 @@ impl Selection {
                 }
             }
         }
+        segments.release(|number| match &*rest {
+            Rest::Rows(ids) => ids.last().is_some_and(|next| number >= next.segment()),
+            Rest::Segments(unread) => unread.last().is_some_and(|&(next, _)| number <= next),
+        });
         Ok(page.finish())
     }
 }

@@ -349,3 +349,41 @@ fn a_checkpoint_keeps_anchors_of_several_pages() {
         assert!(checkpoint.open().unwrap().read(None).unwrap().anchors == anchors);
     }
 }
+
+#[test]
+fn a_scope_of_any_length_reads_only_its_own_rows_while_they_change() {
+    let (mut replica, mut model) = (Replica::new(1), BTreeSet::new());
+    let (rng, heap) = (&mut replica.rng, replica.state.heap_mut().unwrap());
+    let draw =
+        |rng: &mut Rng, columns| Row::encode([2, 1, 1, 9, 3, 2, 3, 9][..columns].iter().map(|&n| rng.i64(0..n).into()));
+    for _ in 0..600 {
+        for _ in 0..100 {
+            let (row, sign) = (draw(rng, 8), if rng.u8(..4) == 0 { Sign::Delete } else { Sign::Insert });
+            heap.change((0, None), sign, Row::from_bytes(&row), |_, _| {}).unwrap();
+            _ = if sign == Sign::Insert { model.insert(row) } else { model.remove(&row) };
+        }
+        heap.tidy(1 << 20).unwrap();
+        let columns = if rng.u8(..50) == 0 { rng.usize(1..4) } else { rng.usize(4..=8) };
+        let (scope, mut gone) = (Scope { relation: 0, prefix: draw(rng, columns).into() }, BTreeSet::new());
+        let read = heap.candidates(&scope).unwrap().len();
+        heap.clear_scope(&scope, |row| assert!(gone.insert(row.as_bytes().to_vec()))).unwrap();
+        assert!(gone == model.extract_if(.., |row| row.starts_with(&scope.prefix)).collect());
+        assert!(read <= gone.len().max(16), "{read} rows are read for {}", gone.len());
+    }
+}
+
+#[test]
+fn a_selection_pins_only_the_dropped_files_that_it_has_yet_to_read() {
+    let mut replica = Replica::new(1);
+    replica.change_each(Sign::Insert, 0..2000, 1000);
+    let heap = replica.state.heap_mut().unwrap();
+    let one = heap.select(Scope { relation: 0, prefix: Row::encode([7.into()]).into() }).unwrap();
+    let mut all = heap.select(0.into()).unwrap();
+    assert_eq!(all.pinned_files().count(), 0);
+
+    replica.clear(0).unwrap();
+    replica.state.heap_mut().unwrap().flush().unwrap();
+    let pinned = |selection: &super::Selection| selection.pinned_files().map(|(_, size)| size).sum::<u64>();
+    assert!(one.pinned_files().count() == 1 && pinned(&all) >= 2_000_000);
+    assert!(all.next_page(1_500_000).unwrap().len() > 1400 && pinned(&all) < 1_000_000);
+}

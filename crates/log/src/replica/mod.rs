@@ -254,6 +254,11 @@ impl Replica {
             && self.group.members.other_than(me).iter().all(is_settled)
     }
 
+    /// Breaks off the reads of its rows that take too much room. This is due once a second.
+    pub(crate) fn limit_row_reads(&mut self, io: &mut dyn Io, is_disk_low: bool) {
+        self.row_reads.limit_pins(io, is_disk_low);
+    }
+
     /// What its server reports of it, if it leads a source.
     pub(crate) fn report(&self) -> Option<(SourceId, SourceReport)> {
         let (Publisher::Source(source), Some(_)) = (self.log, self.serving_term()) else { return None };
