@@ -27,7 +27,7 @@
 //! [`LagLimit`] and [`cutwater_history`].
 //!
 //! No answer is saved. A process loads the views at the cut of its last [`checkpoint`], and keeps the diffs up to there. Without
-//! one it fetches that of its [`twin`], or else replays from the floor.
+//! one it fetches that of its [`twin`], or else replays from the floor. It passes over the cuts that it has had a [`shortage`] of memory for.
 
 mod archiver;
 mod backlog;
@@ -39,6 +39,7 @@ mod registry_client;
 mod reload;
 mod revisions;
 mod schedule;
+mod shortage;
 mod spool;
 mod subscribe;
 mod tenant;
@@ -66,10 +67,13 @@ use self::{
     registry_client::RegistryClient,
     reload::Reload,
     schedule::{LagLimit, Starvation, Tenants},
+    shortage::Shortage,
     subscribe::Watches,
     twin::Twins,
 };
 use crate::backlog::Upstream;
+
+pub use self::shortage::{Gauge, Memory};
 
 /// A report truncates a tenant's name to this length. A name that comes from rows can be as long as any symbol.
 const REPORTED_NAME_BYTES: usize = 256;
@@ -95,6 +99,7 @@ pub struct QueryEvaluator {
     deferral: Deferral,
     starvation: Starvation,
     lag: LagLimit,
+    shortage: Shortage,
     /// When it first had a tenant that was loading.
     load_began: Option<Instant>,
     startup: Startup,
@@ -147,6 +152,7 @@ impl QueryEvaluator {
             deferral: Deferral::default(),
             starvation: Starvation::new(),
             lag: LagLimit::new(catalog.network().limits.tenant_lag),
+            shortage: Shortage::default(),
             load_began: None,
             startup: Startup::Rebuilding,
             recomputations: Recomputations::recover(&*io.disk(), &mut tenants.recomputed)?,
@@ -168,6 +174,18 @@ impl QueryEvaluator {
     pub fn saving_in(mut self, pieces: usize) -> Self {
         self.registry_client.pieces = pieces;
         self
+    }
+
+    /// The same evaluator, which watches its memory, and starts late if earlier processes have had too little.
+    pub fn gauged_by(mut self, io: &mut dyn Io, gauge: Gauge) -> Result<Self, Fatal> {
+        self.shortage = Shortage::new(gauge);
+        if self.shortage.calls_for_late_start(&*io.disk())? {
+            tracing::warn!(
+                "starts at the latest cut, as it has ended short of memory each time before it had caught up"
+            );
+            self.inputs = self.inputs.starting_late();
+        }
+        Ok(self)
     }
 
     /// Opens the views that queries have just asked for. The registry's next delta may be a revision, which would open one from its own cut.
@@ -248,6 +266,9 @@ impl QueryEvaluator {
         let (ingested, stream) = self.tenants.backlog.slowest();
         let oldest = self.lag.oldest(io.now(), ingested.unwrap_or_default());
         self.tenants.backlog.released = oldest;
+        // Until a late start has succeeded, no subscriber can go on from the cuts before it.
+        let late = self.inputs.origin().filter(|origin| origin.is_late && self.startup != Startup::Done);
+        let floor_limit = late.map_or(floor_limit, |origin| floor_limit.min(origin.first_cut.max(oldest)));
         let upper =
             self.archiver.review((io.now(), self.lag.limit, oldest), &mut self.tenants, &mut self.registry_client)?;
         let slowest = stats.slowest.map(|(cut, name)| (cut.max(oldest), name)).filter(|&(cut, _)| Some(cut) < ingested);
@@ -404,6 +425,11 @@ impl QueryEvaluator {
         // That may look at every tenant, so it is not done at each poll while some are at work.
         if startup != Startup::Done && (is_due || !self.tenants.has_more() && self.tenants.slowest_busy().is_none()) {
             self.startup = startup.next(&self.tenants, self.tenants.backlog.slowest().0);
+        }
+        match (startup, self.startup) {
+            (Startup::Done, _) => {}
+            (_, Startup::Done) => self.shortage.end(&*io.disk())?,
+            _ => deadline = deadline.min(self.shortage.watch(io.now(), &*io.disk())),
         }
         let has_news = self.startup != startup || self.archiver.has_news(&self.tenants);
         if std::mem::replace(&mut self.reported, revisions) != revisions || has_news || is_due {

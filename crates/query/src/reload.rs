@@ -63,7 +63,8 @@ impl QueryEvaluator {
         // The old tenants remove their spools as they go, which must be before the folder is read.
         let cores = io.cores();
         self.tenants = Tenants::new(io, &catalog, cores);
-        *self = QueryEvaluator::new(io, catalog, self.reload.me)?.saving_in(self.registry_client.pieces);
+        let new = QueryEvaluator::new(io, catalog, self.reload.me)?.saving_in(self.registry_client.pieces);
+        *self = if let Some(gauge) = self.shortage.gauge { new.gauged_by(io, gauge)? } else { new };
         io.release_memory();
         Ok(())
     }

@@ -24,7 +24,7 @@ use self::{kept::KeptRows, transfers::Transfer};
 use crate::{
     archiver::Archiver,
     events::{Pin, PinKind},
-    ingest::{InputStreams, PastViews, Reading, ViewRows},
+    ingest::{InputStreams, PastRows, PastViews, Reading, ViewRows},
     registry_client::RegistryClient,
     schedule::Tenants,
     tenant::Tenant,
@@ -295,17 +295,17 @@ impl Request {
         inputs: &InputStreams,
         tenants: &Tenants,
         queries: &[QueryId],
-        (views, rows): (&PastViews, ViewRows),
+        (views, rows): (&PastViews, PastRows),
     ) -> Option<Stage> {
         let (tenant, cut) = (tenants.get(self.tenant)?, self.cut);
         if let Purpose::Watch(_) = self.purpose {
             let evaluate = tenant.evaluation(queries, views.lacks.tenants().clone())?;
-            return Some(Stage::Evaluating(Job::start(io, move || evaluate(rows))));
+            return Some(Stage::Evaluating(Job::start(io, move || evaluate(rows.net().ok()?))));
         }
         let (epoch, branch, disk) = (inputs.origin()?.epoch, inputs.lineage().branch_at(cut), io.disk());
         let queries = Some(queries.iter().copied().collect());
         let kept = KeptRows { id: io.random(), tenant: tenant.name.to_string(), epoch, branch, cut, queries };
-        Some(Stage::Keeping(Job::start(io, move || kept.write(&*disk, &rows))))
+        Some(Stage::Keeping(Job::start(io, move || kept.write(&*disk, &rows.net()?))))
     }
 }
 

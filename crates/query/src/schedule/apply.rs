@@ -27,9 +27,10 @@ impl Tenants {
 
     pub(crate) fn apply(&mut self, event: Ingested) {
         match event {
-            Ingested::Start { cut, revision, resumes } => {
+            Ingested::Start { cut, revision, resumes, replaced } => {
                 self.history.start_at(cut, resumes);
-                self.revisions = Revisions::following(std::mem::take(&mut self.history.kept.revisions), cut, revision);
+                let replaced = [std::mem::take(&mut self.history.kept.revisions), replaced].concat();
+                self.revisions = Revisions::following(replaced, cut, revision);
             }
             Ingested::Registry(origin, delta, None) => self.ingest_registry(origin, delta),
             Ingested::Registry(origin, delta, Some(revision)) => {
@@ -174,6 +175,9 @@ impl Tenants {
                 }
                 tenant.register(id, cut.max(origin.cut), text);
                 tenant.restore(id, &mut self.history);
+                if origin.is_late && cut < origin.cut {
+                    tenant.queries[&id].pass_over(cut.max(origin.first_cut));
+                }
                 false
             }
             (Sign::Delete, QueryAttribute::Registered { .. }, _) => tenant.end(id, None, &mut self.history),

@@ -102,6 +102,11 @@ impl Query {
             .is_some_and(|text| network.depends_on_range(&text.rules.join(), text.compiler.is_operator, has))
     }
 
+    /// The evaluator has [started late](crate::shortage). The answers from this cut on are to be had as if their diffs had been trimmed.
+    pub(crate) fn pass_over(&mut self, first_cut: Cut) {
+        (self.first_cut, self.trimmed) = (first_cut, self.since);
+    }
+
     /// The acknowledged cuts whose answers have not been saved.
     pub(crate) fn unsaved(&self) -> impl Iterator<Item = Cut> {
         let is_unsaved = |acked: &&Acked| acked.saved.is_none() && !acked.is_given_up && self.failure.is_none();
