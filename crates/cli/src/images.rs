@@ -11,7 +11,6 @@ use std::{
 use cutwater_program::{Imaging, Room, discard_images};
 use cutwater_runtime::{Disk, Secrets, process::FileDisk};
 use sha2::{Digest, Sha256};
-use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 /// Has this process hash as the others of its cluster do, and discard the images in its folder if it panics. Its tables may be the cause.
@@ -38,18 +37,9 @@ fn room(bytes: u64) -> Room {
     let Some(folder) = NODES.get().and_then(|path| fs::File::open(path).ok()) else { return Room::Lacking };
     match folder.try_lock() {
         Err(fs::TryLockError::WouldBlock) => Room::Taken,
-        Ok(()) if Some(bytes) <= spare_memory() => Room::Granted(Box::new(folder)),
+        Ok(()) if Some(bytes) <= crate::memory::of_host().map(|memory| memory.spare) => Room::Granted(Box::new(folder)),
         _ => Room::Lacking,
     }
-}
-
-/// What the machine and this process's cgroups have free, counting the cache of files.
-fn spare_memory() -> Option<u64> {
-    let (mut system, me) = (System::new().ok()?, sysinfo::Pid::from_u32(std::process::id()));
-    system.refresh_memory();
-    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[me]), false, ProcessRefreshKind::nothing());
-    let limits = system.process(me).and_then(|process| process.cgroup_limits());
-    Some(system.available_memory().min(limits.map_or(u64::MAX, |it| it.total_memory.saturating_sub(it.rss))))
 }
 
 /// A digest of the executable. Two builds of one version may lay out their tables otherwise. If it cannot be read, no other process has the same.

@@ -23,6 +23,7 @@ mod init;
 mod label;
 mod listing;
 mod logging;
+mod memory;
 mod node;
 mod plan;
 mod private;

@@ -30,7 +30,7 @@ use cutwater_runtime::{
     process::{Config, Process, SmallProcesses, Waker, open_file_limit},
 };
 use cutwater_topology::{Catalog, FORMAT, Layout, NodeKind, OLDEST_SPOKEN_FORMAT, Reconfigure, this_build};
-use rustix::process::{Resource, Signal, getrlimit, set_parent_process_death_signal};
+use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -41,6 +41,7 @@ use crate::{
     init::Permit,
     label::Label,
     logging::Logging,
+    memory::{self, ulimit},
     recover::{LogRole, ServingFiles, Stopped},
     saver::Saver,
     seen_cuts,
@@ -165,6 +166,7 @@ impl RunNode {
         let node_config = NodeConfig::receive()?;
         node_config.settings.logging.start();
         let _named = tracing::error_span!("node", id = self.name).entered();
+        abort_on_panic();
         let Err(error) = self.serve(node_config);
         tracing::error!("{error:#}");
         let is_of_io = error.is::<io::Error>() || matches!(error.downcast_ref(), Some(Fatal::Io(_)));
@@ -222,7 +224,8 @@ impl RunNode {
                 Box::new(node.with_images(&mut process, &catalog, imaging))
             }
             NodeKind::Query { .. } => {
-                Box::new(QueryEvaluator::new(&mut process, catalog, me)?.fetching_from_a_twin(&mut process))
+                let evaluator = QueryEvaluator::new(&mut process, catalog, me)?;
+                Box::new(evaluator.gauged_by(&mut process, memory::of_process)?.fetching_from_a_twin(&mut process))
             }
             NodeKind::Examiner => Box::new(Examiner::new(&mut process, catalog, me)),
             NodeKind::Relay { .. } => {
@@ -251,6 +254,15 @@ impl RunNode {
         mem::forget((role, process));
         Err(stop.into())
     }
+}
+
+/// Has a panic on any thread end the process, as it does in a release. Otherwise the role would wait for that thread's job for ever.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
 }
 
 /// Grows the table of open files while the process has one thread. With more, each doubling stops it for tens of milliseconds.
@@ -289,11 +301,6 @@ fn programs_beside(layout: &Layout, me: NodeId) -> SmallProcesses {
 /// and its new arrays at once, and stacks and the allocator's reserves count too.
 fn memory_for_rows() -> u64 {
     ulimit().map_or(u64::MAX, |bytes| (bytes >> 22) << 20)
-}
-
-/// The lower of `ulimit -d` and `-v`. Both count what is mapped, whether it is used or not.
-fn ulimit() -> Option<u64> {
-    [Resource::Data, Resource::As].into_iter().filter_map(|resource| getrlimit(resource).current).min()
 }
 
 /// What `up` tells a node that runs.

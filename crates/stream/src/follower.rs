@@ -261,6 +261,16 @@ impl Follower {
         Follower { survey: if input.copies.len() > 1 { Survey::Due } else { Survey::Over }, ..Follower::new(input) }
     }
 
+    /// Has it survey even a single copy.
+    pub(crate) fn survey(&mut self) {
+        self.survey = Survey::Due;
+    }
+
+    /// The last cut of an epoch that the survey has found.
+    pub(crate) fn surveyed_in(&self, epoch: Epoch) -> Option<Cut> {
+        self.surveyed.filter(|&(surveyed, _)| surveyed == epoch).map(|(_, cut)| cut)
+    }
+
     /// Says whether a first copy or a watch reads its reader.
     pub(crate) fn set_read(&mut self, now: Instant, is_read: bool) {
         self.read_since = is_read.then(|| self.read_since.unwrap_or(now));

@@ -209,6 +209,22 @@ impl Inlet {
         self
     }
 
+    /// After the first release, for a reader that takes only that early.
+    pub fn take_whole_cuts(&mut self) {
+        self.multiplexer.is_taken_early = false;
+    }
+
+    /// The same inlet, for a reader that asks for the [head](Inlet::head).
+    pub fn surveying(mut self) -> Self {
+        self.followers.iter_mut().for_each(Follower::survey);
+        self
+    }
+
+    /// The last cut that every input had when the inlet began, if their copies have told.
+    pub fn head(&self) -> Option<Cut> {
+        self.followers.iter().map(|follower| follower.surveyed_in(self.epoch?)).min().flatten()
+    }
+
     /// Before the first release, and once every input has begun: the cut of the snapshot.
     pub fn start(&self) -> Option<Cut> {
         self.multiplexer.start()

@@ -4,7 +4,7 @@ use cutwater_history::History;
 use cutwater_protocol::{Cut, Epoch, Marks};
 use cutwater_stream::Delta;
 use cutwater_tenant::{Basis, Published};
-use cutwater_topology::{Revision, ViewId};
+use cutwater_topology::{Revision, RevisionId, ViewId};
 
 use crate::{
     backlog::{Backlog, Partition},
@@ -14,8 +14,9 @@ use crate::{
 /// Something that the streams have brought.
 pub(crate) enum Ingested {
     /// The evaluator starts at this cut, at which this revision is in force. If it `resumes`, that is the cut of its
-    /// manifest. It is the first event.
-    Start { cut: Cut, revision: Revision, resumes: bool },
+    /// manifest. It is the first event. After a late start, `replaced` has the revisions that it has passed over, each with the
+    /// first cut of the next.
+    Start { cut: Cut, revision: Revision, resumes: bool, replaced: Vec<(RevisionId, Cut)> },
     /// The registry's next delta, and the revision that comes into force with it, if any.
     Registry(Origin, Delta, Option<Revision>),
     /// A view is followed from now on. Its snapshot is yet to come.
@@ -41,8 +42,10 @@ pub(crate) struct Applied<'a> {
 pub(crate) struct Origin {
     pub(crate) epoch: Epoch,
     pub(crate) cut: Cut,
-    /// The same, but a start from a manifest does not count.
+    /// The same, but a start from a manifest does not count, nor does a late one.
     pub(crate) first_cut: Cut,
+    /// Whether it has [passed over](crate::shortage) the cuts from that one on.
+    pub(crate) is_late: bool,
     /// What is known of the queries there. The floor waits for their verdicts, but an epoch begins at any cut.
     pub(crate) basis: Basis,
 }

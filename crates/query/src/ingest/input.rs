@@ -1,12 +1,22 @@
 //! One stream that an evaluator follows: an inlet, and when it next needs attention.
 
+use std::io;
+
 use cutwater_protocol::Cut;
-use cutwater_runtime::{Event, Fatal, Instant, Io, Link};
-use cutwater_stream::{Delta, Inlet, RelayEvent};
+use cutwater_runtime::{Disk, Event, Fatal, Instant, Io, Link, mib};
+use cutwater_stream::{Delta, Inlet, RelayEvent, SpillingTally};
 
 /// How much of one stream is ingested before the tenants run: this many deltas, or this many bytes of them.
 const ROUND_DELTAS: usize = 32;
 pub(super) const ROUND_BYTES: usize = cutwater_runtime::kib(256);
+/// Snapshots that are netted side by side share so much memory, and each has at least so much.
+const NETTED_BYTES: usize = mib(64);
+const LEAST_NETTED_BYTES: usize = mib(1);
+
+/// For one of so many snapshots. A storm may come and go between a stream's base and the cut that is read.
+pub(super) fn tally_for_snapshot(snapshots: usize) -> SpillingTally {
+    SpillingTally::new((NETTED_BYTES / snapshots).max(LEAST_NETTED_BYTES))
+}
 
 pub(super) struct InputStream {
     pub(super) inlet: Inlet,
@@ -69,6 +79,21 @@ impl InputStream {
             }
         }
         deltas
+    }
+
+    /// For an inlet that is taken early: moves what has come of the snapshot into a tally. Gives its cut once that is all.
+    pub(super) fn release_snapshot(&mut self, rows: &mut SpillingTally, disk: &dyn Disk) -> io::Result<Option<Cut>> {
+        while let Some(arrival) = self.inlet.release_early(super::NO_LIMIT) {
+            self.due = Instant::START;
+            if let Some(cut) = rows.take(arrival) {
+                self.inlet.take_whole_cuts();
+                self.is_dirty = true;
+                return Ok(Some(cut));
+            }
+            rows.spill_if_full(disk)?;
+        }
+        self.is_dirty = false;
+        Ok(None)
     }
 
     pub(super) fn follow_logs(

@@ -5,7 +5,8 @@
 //! each step's events before it asks for the next.
 //!
 //! The evaluator starts at one cut: the latest of the registry's first, the floor, and that of its manifest. Every view has a
-//! snapshot there. A cut of the registry that brings a revision waits until the catalog has that.
+//! snapshot there. A [late](crate::shortage) start is at the registry's latest cut instead.
+//! A cut of the registry that brings a revision waits until the catalog has that.
 //!
 //! An epoch may begin before a registry that was lost has resumed its catalog. Those cuts name no revision, which would mean the first,
 //! though an earlier epoch has replaced that. No evaluator serves them: it starts at the cut that names one.
@@ -24,14 +25,14 @@ use cutwater_history::Resume;
 use cutwater_log_client::registry;
 use cutwater_protocol::{Cut, Lineage};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
-use cutwater_stream::{Delta, Inlet, Input};
+use cutwater_stream::{Delta, Inlet};
 use cutwater_tenant::Basis;
 use cutwater_topology::{Catalog, Publisher, Revision, RevisionId, Shard, ViewId};
 use foldhash::HashMap;
 
 pub(crate) use self::{
     event::{Applied, Ingested, Origin, ViewUpdate},
-    past::{PastViews, Reading, ViewRows},
+    past::{PastRows, PastViews, Reading, ViewRows},
     positions::PositionReader,
 };
 use self::{
@@ -57,8 +58,9 @@ pub(crate) struct InputStreams {
     served: HashMap<NodeId, Vec<usize>>,
     /// Where the manifest ends, unless the evaluator has started elsewhere.
     resume: Option<Resume>,
-    /// The cut of the origin, from the registry's first delta on.
+    /// The first cut at which it could start, from the registry's first delta on.
     start: Option<Cut>,
+    is_late: bool,
     origin: Option<Origin>,
     step: Step,
 }
@@ -81,20 +83,27 @@ enum Step {
 impl InputStreams {
     pub(crate) fn new(catalog: Arc<Catalog>, me: NodeId, shard: Shard, resume: Option<Resume>) -> Self {
         let start = resume.as_ref().map(|resume| (resume.epoch, resume.cut));
-        let wanted = registry::selections(shard, 0).map(|selection| (Publisher::Registry, selection));
+        let reader = Reader { catalog, me, shard, late_start: None };
         InputStreams {
-            registry: InputStream::new(Inlet::resuming(Input::gather(&catalog.layout, me, wanted), start)),
+            registry: InputStream::new(Inlet::resuming(reader.registry(), start)),
             resume,
-            relays: Relays::new(&catalog, me),
-            reader: Reader { catalog, me, shard },
+            relays: Relays::new(&reader.catalog, me),
+            reader,
             held: VecDeque::new(),
             awaits_catalog: false,
             views: Vec::new(),
             served: HashMap::default(),
             start: None,
+            is_late: false,
             origin: None,
             step: Step::Release,
         }
+    }
+
+    /// The same for a late start, before it has been polled. The registry is read from the floor on, which tells how old each query is.
+    pub(crate) fn starting_late(self) -> Self {
+        let registry = InputStream::new(Inlet::new(self.reader.registry()).surveying());
+        InputStreams { registry, resume: None, is_late: true, ..self }
     }
 
     /// Takes a later catalog, and starts on the differences that its revisions make.
@@ -289,26 +298,30 @@ impl InputStreams {
         }
         let Some(first) = self.held.front() else { return Ok(Step::View(0)) };
         // No query exists at cut 0, so starting after it loses nothing and leaves a cut before every registration.
-        let mut cut = *self.start.get_or_insert(first.cut.max(self.registry.inlet.floor()).max(Cut(1)));
+        let mut earliest = *self.start.get_or_insert(first.cut.max(self.registry.inlet.floor()).max(Cut(1)));
+        let mut cut = self.registry.inlet.head().filter(|_| self.is_late).map_or(earliest, |head| head.max(earliest));
         if self.registry.cut() < Some(cut) {
             return Ok(Step::View(0));
         }
-        let mut last = self.held.iter().filter(|delta| delta.cut <= cut).filter_map(registry::revision_in).next_back();
-        if last.is_none() && self.was_revised_in_another_epoch() {
-            let resumed = self.held.iter().find_map(|delta| Some((delta.cut, Some(registry::revision_in(delta)?))));
-            let Some(resumed) = resumed else { return Ok(Step::View(0)) };
-            (cut, last) = resumed;
+        let named = Vec::from_iter(self.held.iter().filter_map(|it| Some((it.cut, registry::revision_in(it)?))));
+        if self.was_revised_in_another_epoch() {
+            let Some(&(resumed, _)) = named.first() else { return Ok(Step::View(0)) };
+            (earliest, cut) = (earliest.max(resumed), cut.max(resumed));
         }
-        let Some(revision) = self.revision(last.unwrap_or(RevisionId::FIRST))? else { return Ok(Step::View(0)) };
+        let at = |cut| named.iter().rfind(|&&(first, _)| first <= cut).map_or(RevisionId::FIRST, |&(_, id)| id);
+        let passed = named.iter().filter(|&&(first, _)| earliest < first && first <= cut);
+        let replaced = passed.map(|&(first, _)| (at(first.previous()), first)).collect();
+        let Some(revision) = self.revision(at(cut))? else { return Ok(Step::View(0)) };
         let (inlet, epoch) = (&self.registry.inlet, self.registry.inlet.epoch().expect("known by the first release"));
         self.resume.take_if(|resume| (resume.epoch, resume.cut) != (epoch, cut));
         let resumes = self.resume.is_some();
         tracing::info!(%cut, revision = revision.number, resumes, "starts");
-        events.push(Ingested::Start { cut, revision, resumes });
+        events.push(Ingested::Start { cut, revision, resumes, replaced });
         let has_risen = cut <= inlet.floor() && inlet.lineage().branch_at(cut).is_some();
         let basis = if has_risen || resumes { Basis::Passed } else { Basis::Merged };
-        let first_cut = self.resume.as_ref().map_or(cut, |resume| resume.first_cut);
-        self.origin = Some(Origin { epoch, cut, first_cut, basis });
+        let first_cut = self.resume.as_ref().map_or(earliest, |resume| resume.first_cut);
+        self.origin = Some(Origin { epoch, cut, first_cut, is_late: earliest < cut, basis });
+        self.reader.late_start = self.is_late.then_some(cut);
         Ok(Step::Follow(cut))
     }
 

@@ -1,18 +1,21 @@
 //! Reads one tenant's rows of some views at a past cut, from the streams, beside the evaluator's own subscriptions.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use cutwater_protocol::{Cut, Epoch, Marks, Tenants};
-use cutwater_rows::{Changes, Tally};
-use cutwater_runtime::{Event, Instant, Io, Link};
-use cutwater_stream::{Arrival, Delta, Inlet, Payload};
+use cutwater_rows::{Changes, ChangesBuilder};
+use cutwater_runtime::{Disk, Event, Instant, Io, Link};
+use cutwater_stream::{Arrival, Delta, Inlet, Payload, SpillingTally};
 use cutwater_topology::{Network, RevisionId, ViewId};
 
-use super::{InputStreams, NO_LIMIT, view::labelled};
+use super::{InputStreams, NO_LIMIT, input::tally_for_snapshot, view::labelled};
 use crate::{
     backlog::{Owner, partition_by_tenant},
     tenant::marks_for,
 };
+
+/// Rows are spilled only if the disk has room for so many times their size, as they may be written again when they are netted.
+const SPILLS: u64 = 4;
 
 /// A tenant's rows of some views at one cut.
 pub(crate) type ViewRows = Vec<(ViewId, Changes)>;
@@ -33,13 +36,32 @@ struct PastView {
     id: ViewId,
     owner: Owner,
     inlet: Inlet,
-    rows: Tally,
+    rows: SpillingTally,
+}
+
+/// All that has come of some views, yet to be netted. Any thread can do that.
+pub(crate) struct PastRows {
+    disk: Arc<dyn Disk>,
+    views: Vec<(ViewId, SpillingTally)>,
+}
+
+impl PastRows {
+    pub(crate) fn net(self) -> io::Result<ViewRows> {
+        let net = |(view, rows): (ViewId, SpillingTally)| {
+            let mut all = ChangesBuilder::default();
+            for list in rows.into_lists(self.disk.clone()) {
+                all.append(&list?.1.into_changes());
+            }
+            Ok((view, all.finish()))
+        };
+        self.views.into_iter().map(net).collect()
+    }
 }
 
 pub(crate) enum Reading {
     Pending(Instant),
     /// With `None`, the streams no longer have that cut, or it is within a gap.
-    Over(Option<ViewRows>),
+    Over(Option<PastRows>),
 }
 
 impl InputStreams {
@@ -56,17 +78,17 @@ impl InputStreams {
         network: &Network,
         (cut, lacks): (Cut, Tenants),
     ) -> Option<PastViews> {
-        let epoch = self.origin?.epoch;
-        let open = |id| {
+        let (epoch, views) = (self.origin?.epoch, Vec::from_iter(views));
+        let open = |&id| {
             let view = network.views.get(&id)?;
             let owner = self.reader.owner(view.audience);
             let inlet = self
                 .reader
                 .inlet((owner, view.columns.len()), &labelled(&view.from), |inputs| Inlet::pinned(inputs, (epoch, cut)))
                 .ok()?;
-            Some(PastView { id, owner, inlet: inlet.taken_early(), rows: Tally::default() })
+            Some(PastView { id, owner, inlet: inlet.taken_early(), rows: tally_for_snapshot(views.len()) })
         };
-        let views = views.into_iter().map(open).collect::<Option<_>>()?;
+        let views = views.iter().map(open).collect::<Option<_>>()?;
         let logs_changed_in = self.reader.catalog.logs.changed_in;
         Some(PastViews {
             logs_changed_in,
@@ -103,7 +125,10 @@ impl PastViews {
             if have_logs_moved {
                 view.inlet.follow_logs(io, &catalog.layout, inputs.reader.me);
             }
-            deadline = deadline.min(view.poll(io, self.tenant.as_bytes()));
+            match view.poll(io, self.tenant.as_bytes()) {
+                Ok(due) => deadline = deadline.min(due),
+                Err(_) => self.has_failed = true,
+            }
             self.has_failed |= marks_for(&self.tenant, view.inlet.marks().clone()).union(self.lacks.clone())
                 != self.lacks
                 || view.inlet.check_against(self.epoch, lineage).is_err();
@@ -115,31 +140,38 @@ impl PastViews {
         }
         match unfinished().next() {
             Some(_) => Reading::Pending(deadline),
-            None => Reading::Over(Some(self.views.drain(..).map(|view| (view.id, view.rows.to_changes())).collect())),
+            None => {
+                let views = self.views.drain(..).map(|view| (view.id, view.rows)).collect();
+                Reading::Over(Some(PastRows { disk: io.disk(), views }))
+            }
         }
     }
 }
 
 impl PastView {
-    fn poll(&mut self, io: &mut dyn Io, tenant: &[u8]) -> Instant {
+    fn poll(&mut self, io: &mut dyn Io, tenant: &[u8]) -> io::Result<Instant> {
         while let Some(arrival) = self.inlet.release_early(NO_LIMIT) {
             match arrival {
                 Arrival::Rows(_, rows) => self.add(tenant, rows),
-                Arrival::Withdrawn => self.rows = Tally::default(),
+                Arrival::Withdrawn => self.rows.clear(),
                 Arrival::Cut(Delta { changes, .. }) => {
                     changes.into_iter().for_each(|(_, rows)| self.add(tenant, rows));
                     self.inlet.close(io);
-                    return Instant::NEVER;
+                    return Ok(Instant::NEVER);
                 }
             }
+            // Answers are recomputed for a full disk too, and their rows then stay in memory.
+            if self.rows.is_full() && io.disk().check_room_to_compact(SPILLS * self.rows.held_bytes() as u64).is_ok() {
+                self.rows.spill_if_full(&*io.disk())?;
+            }
         }
-        self.inlet.poll(io)
+        Ok(self.inlet.poll(io))
     }
 
     fn add(&mut self, tenant: &[u8], rows: Payload) {
-        let Owner::NamedIn(_) = self.owner else { return self.rows.add_all(&rows.into_changes()) };
+        let Owner::NamedIn(_) = self.owner else { return self.rows.hold(0, rows) };
         let delta = Delta { cut: Cut(0), changes: vec![(0, rows.into_changes())] };
         let own = partition_by_tenant(delta, self.owner).into_iter().filter(|it| *it.tenant == *tenant);
-        own.flat_map(|partition| partition.changes).for_each(|rows| self.rows.add_all(&rows));
+        own.flat_map(|partition| partition.changes).for_each(|rows| self.rows.hold(0, rows.into()));
     }
 }

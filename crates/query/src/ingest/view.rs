@@ -9,19 +9,20 @@
 //!
 //! So tenants see an ordinary cut. A view that is removed loses its rows in the same way.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
+use cutwater_log_client::registry;
 use cutwater_protocol::{Cut, Epoch, Lineage, Marks};
-use cutwater_rows::Tally;
+use cutwater_rows::{STREAM_CHUNK_BYTES, Tally};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Job, Link, NodeId};
-use cutwater_stream::{Delta, Inlet, Input, Scopes, Selection};
+use cutwater_stream::{Delta, Inlet, Input, Scopes, Selection, SpillingTally};
 use cutwater_tenant::PublicView;
 use cutwater_topology::{Audience, Catalog, Output, Publisher, Revision, RevisionId, Shard, ViewId};
 
 use super::{
     difference::{Difference, GAINED, LOST},
     event::{Applied, Ingested, ViewUpdate},
-    input::{InputStream, ROUND_BYTES, size},
+    input::{InputStream, ROUND_BYTES, size, tally_for_snapshot},
 };
 use crate::{
     backlog::{Owner, partition_by_tenant},
@@ -38,9 +39,17 @@ pub(super) struct Reader {
     pub(super) catalog: Arc<Catalog>,
     pub(super) me: NodeId,
     pub(super) shard: Shard,
+    /// The cut at which it has started, if it has for a [shortage](crate::shortage) of memory.
+    pub(super) late_start: Option<Cut>,
 }
 
 impl Reader {
+    /// This shard's part of the registry.
+    pub(super) fn registry(&self) -> Vec<Input> {
+        let wanted = registry::selections(self.shard, 0).map(|selection| (Publisher::Registry, selection));
+        Input::gather(&self.catalog.layout, self.me, wanted)
+    }
+
     pub(super) fn owner(&self, audience: Audience) -> Owner {
         match (self.shard, audience) {
             (Shard::Operator, _) | (_, Audience::Operator) => Owner::Operator(audience.tenant_column()),
@@ -95,8 +104,10 @@ pub(super) struct ViewStream {
     /// If a manifest ends there: the marks with which that has it, until the snapshot has shown the same.
     pub(super) first_marks: Option<Marks>,
     stream: InputStream,
+    /// At a late start, what has come of its snapshot. The rows that were too many for the memory may come and go in that.
+    snapshot: Option<SpillingTally>,
     /// A large delta that is being prepared on another thread.
-    preparing: Option<Job<(Cut, ViewUpdate)>>,
+    preparing: Option<Job<io::Result<(Cut, ViewUpdate)>>>,
     /// For the next revision that changes it.
     difference: Option<Difference>,
     /// What the last revision changed, until that has gone into the delta of the cut `since`.
@@ -112,11 +123,12 @@ impl ViewStream {
         view: ViewId,
         (epoch, since): (Epoch, Cut),
     ) -> Result<Self, Fatal> {
-        let found = revisions.at(since).network.views.get(&view).ok_or_else(revision_is_gone)?;
+        let views = &revisions.at(since).network.views;
+        let found = views.get(&view).ok_or_else(revision_is_gone)?;
         let (owner, width, from) = (reader.owner(found.audience), found.columns.len(), found.from.clone());
-        let stream = InputStream::new(
-            reader.inlet((owner, width), &labelled(&from), |inputs| Inlet::pinned(inputs, (epoch, since)))?,
-        );
+        let inlet = reader.inlet((owner, width), &labelled(&from), |inputs| Inlet::pinned(inputs, (epoch, since)))?;
+        let snapshot = (reader.late_start == Some(since)).then(|| tally_for_snapshot(views.iter().count().max(1)));
+        let stream = InputStream::new(if snapshot.is_some() { inlet.taken_early() } else { inlet });
         let mut opened = ViewStream {
             view,
             owner,
@@ -126,6 +138,7 @@ impl ViewStream {
             since,
             first_marks: None,
             stream,
+            snapshot,
             preparing: None,
             difference: None,
             carried: None,
@@ -254,7 +267,7 @@ impl ViewStream {
             difference.advance(io, limit, self.stream.cut());
         }
         if let Some(job) = &mut self.preparing {
-            let Some((cut, update)) = job.finished() else { return Ok(events) };
+            let Some((cut, update)) = job.finished().transpose()? else { return Ok(events) };
             self.preparing = None;
             events.push(Ingested::View(self.view, cut, update));
         }
@@ -262,7 +275,13 @@ impl ViewStream {
             return Ok(events);
         }
         let round_bytes = self.round_bytes(applied);
-        let deltas = self.stream.release_round(limit, round_bytes);
+        let deltas = match &mut self.snapshot {
+            Some(rows) => {
+                let whole = self.stream.release_snapshot(rows, &*io.disk())?;
+                Vec::from_iter(whole.map(|cut| Delta { cut, changes: Vec::new() }))
+            }
+            None => self.stream.release_round(limit, round_bytes),
+        };
         if self.stream.cut().is_none() {
             // While the registry stands still, as at a replica that is cut off, a restart would come to the same cut again.
             if self.stream.inlet.has_missed_start() && registry.floor() > self.since {
@@ -347,6 +366,15 @@ impl ViewStream {
     fn deliver(&mut self, io: &mut dyn Io, mut delta: Delta, round_bytes: usize, applied: Applied) -> Option<Ingested> {
         let (cut, owner, carried) = (delta.cut, self.owner, self.carried.take());
         let public = applied.backlog.public_views.get(&self.view).map(|public| public.rows.clone());
+        if let Some(snapshot) = self.snapshot.take() {
+            let lists = snapshot.into_lists(io.disk());
+            let coded =
+                lists.map(|list| list.map(|(label, rows)| (label, rows.into_changes().coded(STREAM_CHUNK_BYTES))));
+            self.preparing = Some(Job::start(io, move || {
+                Ok((cut, prepare(Delta { cut, changes: coded.collect::<io::Result<_>>()? }, owner, public, true)))
+            }));
+            return None;
+        }
         let is_large =
             size(&delta) > round_bytes || carried.as_ref().is_some_and(|it| it.len() * ROW_BYTES > round_bytes);
         let prepare = move || {
@@ -357,7 +385,7 @@ impl ViewStream {
             (cut, prepare(delta, owner, public, is_large))
         };
         if is_large {
-            self.preparing = Some(Job::start(io, prepare));
+            self.preparing = Some(Job::start(io, || Ok(prepare())));
             return None;
         }
         Some(Ingested::View(self.view, cut, prepare().1))

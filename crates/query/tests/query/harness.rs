@@ -1,6 +1,6 @@
 //! Real evaluators in the simulated world, between streams that a test writes by hand and a gateway that only listens.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{cell::Cell, collections::BTreeMap, sync::Arc, time::Duration};
 
 use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
 use cutwater_protocol::{
@@ -12,7 +12,7 @@ use cutwater_protocol::{
     report::Report,
     watch::{Heartbeat, PIECE_BYTES, Request, Start, Subscription, WatchId, Watermark},
 };
-use cutwater_query::QueryEvaluator;
+use cutwater_query::{Memory, QueryEvaluator};
 use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Value};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode, simulated::World};
 use cutwater_stream::{Delta, Outlet, Stream};
@@ -50,17 +50,23 @@ pub const GATEWAY: NodeId = NodeId(4);
 /// Long enough for all that can happen without the test to have happened.
 const QUIET: Duration = Duration::from_secs(3);
 
+thread_local! {
+    /// What the evaluators find of their memory, if they start while this is set.
+    pub static MEMORY: Cell<Option<Memory>> = const { Cell::new(None) };
+}
+
 /// As in a cut log, a branch begins just after the epoch's first cut.
 fn lineage() -> Lineage {
     Arc::new(vec![(Cut(1), BranchId(1))]).into()
 }
 
 /// Offers every stream, and hears the reports. As the registry, it answers nothing.
-/// As the cut log, it has nothing replayed.
+/// As the cut log, it has nothing replayed, unless a test says so.
 #[derive(Default)]
 struct Upstream {
     outlet: Outlet,
     reports: BTreeMap<NodeId, Report>,
+    tip: Cut,
 }
 
 impl Role for Upstream {
@@ -75,7 +81,7 @@ impl Role for Upstream {
                 Call::Ask { id, request: log::Request::Tip, .. } => {
                     let tip = log::Tip {
                         epoch: EPOCH,
-                        cut: Cut(0),
+                        cut: self.tip,
                         lineage: lineage(),
                         last_earlier: None,
                         last_before_11: None,
@@ -154,7 +160,8 @@ impl Harness {
         for me in [COPIES[0], COPIES[1], OPERATOR] {
             let (network, layout) = (network.clone(), layout.clone());
             world.add("evaluator", move |io| {
-                QueryEvaluator::new(io, Catalog::first(network.clone(), layout.clone()), me)
+                let evaluator = QueryEvaluator::new(io, Catalog::first(network.clone(), layout.clone()), me)?;
+                if MEMORY.get().is_some() { evaluator.gauged_by(io, || MEMORY.get()) } else { Ok(evaluator) }
             });
         }
         world.add("gateway", |_| Ok(FakeGateway::default()));
@@ -282,6 +289,11 @@ impl Harness {
                 Ok(())
             })
         });
+    }
+
+    /// An evaluator that starts from now on has not caught up before the last cut.
+    pub fn set_tip(&mut self) {
+        self.world.with(UPSTREAM, |upstream: &mut Upstream, _| upstream.tip = self.cut);
     }
 
     /// Restarts an evaluator. Further watches go to its new life.

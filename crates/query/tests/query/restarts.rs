@@ -6,6 +6,7 @@ use cutwater_protocol::{
     Cut, QueryId,
     watch::{Start, Subscription},
 };
+use cutwater_query::Memory;
 use cutwater_runtime::simulated::Image;
 use cutwater_topology::Quotas;
 
@@ -125,4 +126,50 @@ fn a_cursor_outlasts_a_restart_though_diffs_beyond_the_manifest_have_been_trimme
     harness.write(TAGS, "+ann:c").cut().cut().settle().settle().settle().restart(COPIES[0]);
     let watch = harness.settle().watch("ann", &[query], Start::After(Cut(3)));
     harness.settle().cut().expect(watch, &["accepted", "merged 7 +0:b +0:c"]);
+}
+
+/// An evaluator whose next cut is a storm ends twice with this memory, and then starts with a `whole` of so much. By then the storm has been
+/// undone, and a second query has been registered.
+fn after_two_ends(memory: Memory, whole: u64) -> (Harness, [QueryId; 2]) {
+    let (mut harness, query) = stopped();
+    harness.write(TAGS, "+ann:d +ann:storm").cut();
+    MEMORY.set(Some(memory));
+    // A view that lags keeps it from catching up.
+    harness.hold(LINKS).cut().set_tip();
+    for _ in 0..2 {
+        harness.restart(COPIES[0]);
+        harness.settle();
+    }
+    harness.world.pause(COPIES[0]);
+    let younger = harness.register("ann", "tags(_, x), x != \"c\"");
+    harness.cut().write(TAGS, "-ann:storm").cut().release(LINKS);
+    MEMORY.set(Some(Memory { used: 1, spare: whole - 1 }));
+    harness.restart(COPIES[0]);
+    (harness, [query, younger])
+}
+
+#[test]
+fn an_evaluator_that_keeps_ending_short_of_memory_passes_over_the_cause_and_keeps_its_cursors() {
+    let (mut harness, [query, younger]) = after_two_ends(Memory { used: 90, spare: 10 }, 100);
+    for _ in 0..2 {
+        let cursors = [(query, 4), (younger, 8)];
+        let [older, younger] = cursors.map(|(query, cut)| harness.watch("ann", &[query], Start::After(Cut(cut))));
+        // A watch that waits for a recomputed answer is looked at with each cut.
+        let reached = harness.settle().cut().cut;
+        harness.expect(older, &["accepted", &format!("merged {reached} +0:c +0:d")]);
+        harness.expect(younger, &["accepted", &format!("merged {reached} -0:storm")]);
+        assert!(!harness.world.disk(COPIES[0]).image().contains_key("short-of-memory"));
+        // The next process has the same from its manifest.
+        harness.restart(COPIES[0]);
+    }
+    assert_eq!(harness.world.fatal_errors(), []);
+}
+
+#[test]
+fn no_diff_is_merged_for_other_ends_or_once_there_is_more_memory() {
+    for (memory, whole) in [(Memory { used: 10, spare: 90 }, 100), (Memory { used: 90, spare: 10 }, 200)] {
+        let (mut harness, [query, _]) = after_two_ends(memory, whole);
+        let watch = harness.watch("ann", &[query], Start::After(Cut(4)));
+        harness.expect(watch, &["accepted", "diff 5 +0:c", "diff 6 +0:d +0:storm", "diff 9 -0:storm"]);
+    }
 }
