@@ -311,7 +311,11 @@ fn cuts(format: u32) -> Vec<CutEntry> {
                 aliases: vec![("/other".into(), None)],
                 ..note
             };
-            cuts.push(CutEntry { steady: Some(EPOCH.began + 300), ..noting(ArchiveChange::Note(note)) });
+            cuts.push(CutEntry {
+                steady: Some(EPOCH.began + 300),
+                marks_13: true,
+                ..noting(ArchiveChange::Note(note))
+            });
         }
     }
     cuts
