@@ -15,7 +15,7 @@ use cutwater_topology::{Network, SourceId};
 
 use crate::Refusal;
 
-/// A source finds rows by so many leading columns. By more, it would read rows that it does not clear, at no cost to the tenant.
+/// By more leading columns, a source would index a tenant's rows again, at no cost to the tenant.
 const INDEXED_COLUMNS: usize = 3;
 /// A batch is applied at once, so these bound how long others wait for one. A client sends one that is refused in smaller batches.
 const BATCH_CLEARS: usize = 256;
