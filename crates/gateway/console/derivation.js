@@ -130,7 +130,7 @@ function describe(node) {
     case "missing":
       return [none("no "), note(node.position === null ? `missing from ${node.source}` : `deleted at ${at}`)];
     case "failed_test":
-      return [claim(visible(node.text)), note("fails for ", drawValues(node.values))];
+      return [claim(visible(node.text)), note(node.values.length ? "fails for " : "fails", drawValues(node.values))];
     case "blocked_by":
       return [claim(atom(node.row)), note("is there, and a rule needs it not to be")];
     case "outranked":

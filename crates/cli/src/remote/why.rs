@@ -224,6 +224,9 @@ fn claim(node: &Step, horizon: &str) -> String {
             )
         }
         StepKind::Missing { .. } => format!("{CAUSE}missing {atom}{CAUSE:#}"),
+        StepKind::FailedTest { text, values } if values.is_empty() => {
+            format!("{CAUSE}failed {}{CAUSE:#}", show_text(text))
+        }
         StepKind::FailedTest { text, values: sides } => {
             format!("{CAUSE}failed {}{CAUSE:#}  {NOTE}with {}{NOTE:#}", show_text(text), values(sides))
         }

@@ -289,6 +289,13 @@ impl<'a> Prover<'a> {
                 }));
             }
         };
+        // Sides that the checker has made up have values that stand nowhere in the rule. A generator without members has none.
+        if let [first, second, ..] = sides
+            && first.span == second.span
+        {
+            let is_generator = matches!(condition, Condition::Literal(Literal::Range(..)));
+            return Ok(Some(Premise::FailedTest(text, if is_generator { vec![None] } else { Vec::new() })));
+        }
         let values = sides.iter().map(|side| self.search.evaluate(side, bindings)).collect::<Result<Vec<_>, _>>()?;
         Ok(Some(Premise::FailedTest(text, self.copy_all(values.into_iter().chain(wanted.map(Some)))?)))
     }
