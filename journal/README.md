@@ -304,6 +304,16 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [The benchmarks on the way to 0.8.0](figures-on-the-way-to-0.8.md)
 - [The manual, from its invariants](the-manual-from-its-invariants.md)
 
+## Version 0.9: only fixes
+
+- [A request is judged again](judging-again.md)
+- [The ids of webhooks](webhook-ids.md)
+- [Temporary producers](temporary-producers.md)
+- [What a fork has served stands](forks-and-verdicts.md)
+- [Each cut has a steady time](steady-time.md)
+- [Faults as values](faults-as-values.md)
+- [A tally that spills](a-tally-that-spills.md)
+
 ## Bugs
 
 [The bugs](bugs/README.md) have an index of their own.

@@ -500,3 +500,84 @@ Each entry says how the bug showed, who found it, what caused it, how it was fix
 - [Bug 940: the console called a held cluster healthy](bug-940-the-console-called-a-held-cluster-healthy.md)
 - [Bug 930: the Rust client took a refusal that was cut off for a proxy's](bug-930-a-refusal-that-was-cut-off.md)
 - [Bug 910: a fork serves cuts that a verdict then voids](bug-910-a-fork-serves-cuts-that-a-verdict-voids.md)
+- [Bug 1001: a forgotten producer passed for a new one](bug-1001-a-forgotten-producer-passed-for-a-new-one.md)
+- [Bug 1002: half a transaction in a partial subscription](bug-1002-half-a-transaction-in-a-partial-subscription.md)
+- [Bug 1003: a webhook got half a cut unasked](bug-1003-a-webhook-got-half-a-cut-unasked.md)
+- [Bug 1004: all subscriptions had one `webhook-id` at a cut](bug-1004-one-webhook-id-for-all-subscriptions.md)
+- [Bug 1005: after a replay and a takeover, new diffs had old ids](bug-1005-old-ids-after-a-takeover.md)
+- [Bug 1006: an `ask` was stale after a revision](bug-1006-a-stale-ask-after-a-revision.md)
+- [Bug 1007: a refused replacement held its source](bug-1007-a-refused-replacement-held-its-source.md)
+- [Bug 1008: a producer was known by a weak hash of its name](bug-1008-a-producer-was-known-by-a-weak-hash.md)
+- [Bug 1009: a gateway that had slept gave the rows of a closed view](bug-1009-a-closed-view-at-a-gateway-that-slept.md)
+- [Bug 1010: a gateway that had slept let a tenant read a closed source](bug-1010-a-closed-source-at-a-gateway-that-slept.md)
+- [Bug 1011: `why` showed a relation that was no longer public](bug-1011-why-showed-a-closed-relation.md)
+- [Bug 1012: `revoke` spared a token if gateways differed on a provider's clock](bug-1012-gateways-differed-on-a-providers-clock.md)
+- [Bug 1013: a part that the store refused with `409` counted as stored](bug-1013-a-refused-part-counted-as-stored.md)
+- [Bug 1014: a backup was named though its parts lay under a mount](bug-1014-a-backup-was-named-without-its-parts.md)
+- [Bug 1015: archiving stopped after a clock was set back, and the lag read 0](bug-1015-archiving-stopped-after-a-clock-was-set-back.md)
+- [Bug 1016: a clock that was ahead for a moment ended the hold for an archive](bug-1016-a-clock-that-was-ahead-ended-the-hold.md)
+- [Bug 1017: a restart of a host ended the hold for an archive](bug-1017-a-restart-ended-the-hold.md)
+- [Bug 1018: `restore --at` fell short of its time without a word](bug-1018-a-restore-fell-short-of-its-time.md)
+- [Bug 1019: a restored cluster was said to have lost writes](bug-1019-a-restored-cluster-was-said-to-have-lost-writes.md)
+- [Bug 1020: no source was stale after a clock was set back](bug-1020-no-source-was-stale-after-a-clock-was-set-back.md)
+- [Bug 1021: a read ignored its argument in an aggregate's target](bug-1021-a-parameter-in-a-target.md)
+- [Bug 1022: `. param` hid a query's parameters, and `why` killed the examiners](bug-1022-a-spaced-param.md)
+- [Bug 1023: a negated generator derived a row for a malformed value](bug-1023-a-negated-generator.md)
+- [Bug 1024: `coalesce` lost a row for an empty fallback that it did not need](bug-1024-an-empty-fallback.md)
+- [Bug 1025: a fallback that was not needed failed a rule, or tripled a sum](bug-1025-a-fallback-with-effects.md)
+- [Bug 1026: `coalesce` did not pass over a sum that overflowed](bug-1026-coalesce-of-a-sum.md)
+- [Bug 1027: a generator in the target of a sum counted equal elements apart](bug-1027-equal-elements-in-a-target.md)
+- [Bug 1028: a tag whose key has a `/` vanished uncounted](bug-1028-a-key-with-a-slash.md)
+- [Bug 1029: an empty table of changes got no gap](bug-1029-no-gap-in-an-empty-table.md)
+- [Bug 1030: a query that left unrecorded got no gap](bug-1030-no-gap-for-a-query-that-left.md)
+- [Bug 1031: decimals within arrays and structs stayed in base 64](bug-1031-nested-decimals-stayed-in-base-64.md)
+- [Bug 1032: clients and commands rounded long numbers](bug-1032-clients-rounded-long-numbers.md)
+- [Bug 1033: `eval` and `test` ignored a time's offset](bug-1033-eval-ignored-an-offset.md)
+- [Bug 1034: an explanation that was cut off denied rows that exist](bug-1034-a-cut-off-denied-rows.md)
+- [Bug 1035: `why --absent` blamed a delete that changed nothing](bug-1035-the-wrong-delete-was-blamed.md)
+- [Bug 1036: `why --absent` gave a generator over a missing array the value 0](bug-1036-a-generator-with-the-value-0.md)
+- [Bug 1037: the AWS example failed on ordinary accounts](bug-1037-the-aws-example-failed-on-ordinary-accounts.md)
+- [Bug 1038: the console showed a read's rows under other arguments](bug-1038-a-reads-rows-under-other-arguments.md)
+- [Bug 1039: a large delete killed the log servers](bug-1039-a-large-delete-killed-the-log-servers.md)
+- [Bug 1040: a storm killed a shard for good](bug-1040-a-storm-killed-a-shard-for-good.md)
+- [Bug 1041: small deletes read a large row again and again](bug-1041-small-deletes-read-large-rows.md)
+- [Bug 1042: each `clear` read its whole group](bug-1042-each-clear-read-its-whole-group.md)
+- [Bug 1043: slow reads filled the disk](bug-1043-slow-reads-filled-the-disk.md)
+- [Bug 1044: preparing a query was not metered](bug-1044-preparing-a-query-was-not-metered.md)
+- [Bug 1045: an audit held its whole input](bug-1045-an-audit-held-its-whole-input.md)
+- [Bug 1052: a read with a long key escaped its work](bug-1052-a-read-escaped-its-work.md)
+- [Bug 1069: a slow link passed for damage](bug-1069-a-slow-link-passed-for-damage.md)
+- [Bug 1070: a restore from afar lost every race for the next record](bug-1070-a-far-restore-lost-every-race.md)
+- [Bug 1071: a folder's marker passed for a record](bug-1071-a-folder-marker-passed-for-a-record.md)
+- [Bug 1072: a restore by root locked the archiver out of its folder](bug-1072-a-restore-by-root-locked-the-archiver-out.md)
+- [Bug 1073: an archive on a full disk was never pruned](bug-1073-a-full-archive-was-never-pruned.md)
+- [Bug 1074: what a killed archiver was writing outlasted `--keep`](bug-1074-staged-files-outlasted-keep.md)
+- [Bug 1075: an archive that began as a copy was missing from `status`](bug-1075-a-copy-hid-an-archive.md)
+- [Bug 1076: cuts that share a millisecond could not be named in an archive](bug-1076-cuts-of-one-millisecond-had-no-names.md)
+- [Bug 1077: a `clear` with `where` kept a feed from starting](bug-1077-a-clear-with-where-stopped-a-feed.md)
+- [Bug 1078: one JSON name stopped a feed for good](bug-1078-one-json-name-stopped-a-feed.md)
+- [Bug 1080: a query that shared rows never came back](bug-1080-a-query-that-shared-rows-never-came-back.md)
+- [Bug 1081: a trial read the rows of a tenant that waited](bug-1081-a-trial-read-a-waiting-tenant.md)
+- [Bug 1084: a sink exited at a row that its receiver would take](bug-1084-a-row-that-the-receiver-would-take.md)
+- [Bug 1085: a `409` without a cursor ended a sink at once](bug-1085-a-409-without-a-cursor.md)
+- [Bug 1110: a Kafka feed dropped expired rows unasked](bug-1110-a-kafka-feed-dropped-expired-rows-unasked.md)
+- [Bug 1111: a feed lost a column in a restore](bug-1111-a-feed-lost-a-column-in-a-restore.md)
+- [Bug 1113: a subscription's token had no failover](bug-1113-a-subscriptions-token-had-no-failover.md)
+- [Bug 1114: an empty fetch passed for compaction](bug-1114-an-empty-fetch-passed-for-compaction.md)
+- [Bug 1115: Go wrote named bytes in base 64](bug-1115-go-wrote-named-bytes-in-base-64.md)
+- [Bug 1116: `explain` showed a row that a view gives to another tenant](bug-1116-explain-by-another-column.md)
+- [Bug 1121: `recover` opened a source, or explanations, to tenants again](bug-1121-recover-opened-a-source-again.md)
+- [Bug 1140: `now() - strlen(1)` in a query ended the gateway](bug-1140-a-constant-of-the-wrong-type.md)
+- [Bug 1145: two stores with one URL shared a note](bug-1145-two-stores-with-one-url-shared-a-note.md)
+- [Bug 1146: an error with status 200 passed for an empty listing](bug-1146-an-error-passed-for-an-empty-listing.md)
+- [Bug 1147: after a lull, a standby was slow to notice that its input was cut off](bug-1147-a-standby-was-slow-to-probe-after-a-lull.md)
+- [Bug 1160: `why --absent` named no delete with a `null`](bug-1160-a-delete-by-key-was-not-named.md)
+- [Bug 1161: a new series gave earlier diffs new ids](bug-1161-a-new-series-renamed-earlier-diffs.md)
+- [Bug 1162: `explain` showed a row that a program gives to another tenant](bug-1162-an-owners-view-behind-a-program.md)
+- [Bug 1163: `recover` gave a view back a hidden column](bug-1163-recover-widened-a-view.md)
+- [Bug 1164: a provider's old lead never expired while its time was unknown](bug-1164-an-old-lead-never-expired.md)
+- [Bug 1165: a table of changes that the sink had left gave old rows](bug-1165-a-table-that-was-left.md)
+- [Bug 1166: a view's name kept withdrawn rows open at earlier cuts](bug-1166-a-name-kept-withdrawn-rows-open.md)
+- [Bug 1167: `revoke` spared a token that had not been used yet](bug-1167-a-lead-that-no-token-had-shown.md)
+- [Bug 1168: a new table of changes under the old name had no gap](bug-1168-a-new-table-under-the-old-name.md)
+- [Bug 1169: a `413` that passed ended a sink at once](bug-1169-a-passing-413.md)
