@@ -18,7 +18,7 @@
 //!
 //! Each tenant moves through the cuts at its own pace, so a lagging view, a storm or a runaway query delays only the
 //! tenants that it concerns. If a view lags for long, a *fork* of each of those goes on with the queries that do not read
-//! it. The diffs are a function of the logs alone, so the copies of an evaluator are interchangeable.
+//! it, once the registry has noted that. The diffs are a function of the logs alone, so the copies of an evaluator are interchangeable.
 //!
 //! A query fails only for exceeding its tenant's quota of `rows`, `memory` or `work`. Those are counted from its rules
 //! and its data, so every copy reaches the same verdict, and a rebuild at a cut that has been passed reaches none.
@@ -194,6 +194,7 @@ impl QueryEvaluator {
                 TenantEvent::Judged { tenant, query, number, verdict } => {
                     registry_client.judge(&tenant, query, number, verdict);
                 }
+                TenantEvent::Held(tenant, petition) => registry_client.petition(tenant, petition),
                 TenantEvent::PinsDue(pins) => archiver.add(io.now(), pins),
                 TenantEvent::WaitOver { tenant, cut, unless_sealed } => {
                     registry_client.drop_wait(tenant, cut, unless_sealed)
