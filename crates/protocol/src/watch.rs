@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BehindFrom, BranchId, Cut, CutRange, Epoch, Partial, QueryId,
+    log::subscriptions::Released,
     read::{Read, ReadRefusal},
 };
 
@@ -111,15 +112,8 @@ pub struct Span {
     pub until: Option<Cut>,
     /// In place of a diff that has more than so many rows, [`Reply::Held`].
     pub hold_above: Option<u64>,
-    /// Unless it lies within one of these, which are in order.
-    pub released: Vec<CutRange>,
-}
-
-impl Span {
-    /// The first cut from this one on at which a released range ends.
-    pub fn released_from(&self, cut: Cut) -> Option<Cut> {
-        self.released.iter().map(|range| range.through).find(|&end| end >= cut)
-    }
+    /// Unless one of these covers it.
+    pub released: Vec<Released>,
 }
 
 /// How a watch begins.

@@ -1,14 +1,14 @@
 //! The diffs that a subscription's readers are held at for their size, and those that have been released.
 //!
-//! A diff is named by both its ends, since a merged one ends where a plain one does and has more in it. An event goes, whatever its
-//! size, if it lies within what has been released. So the release of one diff lets no other go that a second reader waits for.
+//! A diff is named by both its ends, since a merged one ends where a plain one does and has more in it. A release lets just
+//! that diff go: none that has more in it, and no part of a merged one. Only a cursor of no held diff releases a whole range.
 //!
 //! A diff may be released when the floor has long passed it, and its reader must be able to acknowledge it then. So its end is a *pin*:
 //! the answers there are saved like those of an acknowledged cursor, until that has come as far.
 
 use cutwater_protocol::{
     Cut, CutRange, Epoch,
-    log::subscriptions::{Acknowledged, Hold, Release},
+    log::subscriptions::{Acknowledged, Hold, Release, Released},
 };
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,7 @@ use super::Cursor;
 
 /// Beyond so many held diffs the earliest is forgotten. It stays held, and is noted again when a reader comes to it.
 const MAX_HELD: usize = 4;
-/// Beyond so many released ranges the earliest is forgotten. A replay is then held there again.
+/// Beyond so many released ranges, or diffs, the earliest is forgotten. A replay is then held there again.
 const MAX_RELEASED: usize = 8;
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -27,6 +27,9 @@ pub(super) struct Holds {
     held: Vec<Held>,
     /// In order. No two of them touch.
     released: Vec<CutRange>,
+    /// In the order of their releases.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    released_diffs: Vec<Released>,
     /// The pins of the last diff that was let go.
     released_pins: Vec<Acknowledged>,
 }
@@ -44,7 +47,7 @@ impl Holds {
     pub(super) fn of_cursors(released: Option<Cursor>, held: Option<Cursor>) -> Holds {
         let mut holds = Holds::default();
         if let Some((epoch, through)) = released {
-            holds.release(Release { epoch, after: Some(Cut(0)), through });
+            holds.release_range(Release { epoch, after: Some(Cut(0)), through });
         }
         if let Some((epoch, through)) = held {
             let diff = CutRange { after: Cut(0), through };
@@ -62,8 +65,12 @@ impl Holds {
         self.epoch.zip(self.held.first().map(|held| held.diff))
     }
 
-    pub(super) fn released(&self) -> Option<(Epoch, Vec<CutRange>)> {
-        self.epoch.map(|epoch| (epoch, self.released.clone()))
+    pub(super) fn released(&self) -> Option<(Epoch, Vec<Released>)> {
+        self.epoch.map(|epoch| (epoch, self.all_released().collect()))
+    }
+
+    fn all_released(&self) -> impl Iterator<Item = Released> {
+        self.released.iter().copied().map(Released::Range).chain(self.released_diffs.iter().copied())
     }
 
     pub(super) fn pins(&self) -> impl Iterator<Item = &Acknowledged> {
@@ -86,7 +93,29 @@ impl Holds {
         self.held.sort_by_key(|held| (held.diff.through, held.diff.after));
     }
 
-    pub(super) fn release(&mut self, Release { epoch, after, through }: Release) {
+    /// Releases the diff that is named.
+    pub(super) fn release(&mut self, release @ Release { epoch, after, through }: Release) {
+        if !self.enter(epoch) {
+            return;
+        }
+        let last = CutRange { after: through.previous(), through };
+        let is_named = |held: &&Held| held.diff.through == through && after.is_none_or(|it| held.diff.after == it);
+        let named = self.held.iter().filter(is_named);
+        let named = Vec::from_iter(named.map(|held| (held.diff, held.passed_since)));
+        let merged_into = self.held.iter().find(|held| held.diff.contains(last)).map(|held| held.passed_since);
+        match (after, merged_into) {
+            _ if !named.is_empty() => named.into_iter().for_each(|(diff, since)| self.add_released_diff(diff, since)),
+            (Some(after), _) => self.add_released_diff(CutRange { after, through }, after),
+            // A request that is repeated must let no more go than it did at first.
+            _ if self.released_diffs.iter().any(|it| it.cuts().through == through) => {}
+            // A later notice has taken the place of the one that is meant, of which only the end is known.
+            (None, Some(since)) => self.add_released_diff(last, since),
+            (None, None) => self.release_range(release),
+        }
+    }
+
+    /// Releases all that lies within the cuts of the diff that is named, or else all up to its end.
+    pub(super) fn release_range(&mut self, Release { epoch, after, through }: Release) {
         if !self.enter(epoch) {
             return;
         }
@@ -127,14 +156,23 @@ impl Holds {
         self.epoch == Some(epoch)
     }
 
-    /// From where a held diff is released. A reader that resumes may get it merged with the diffs that it had had already.
+    /// From where the range of a held diff is released. A reader that resumes may get it merged with the diffs that it had had already.
     fn earliest_start(&self, held: &Held) -> Cut {
         let ends = self.held.iter().map(|other| other.diff.through);
         ends.filter(|&end| end <= held.diff.after).fold(held.passed_since, Cut::max)
     }
 
     fn is_released(&self, diff: CutRange) -> bool {
-        self.released.iter().any(|range| range.contains(diff))
+        self.all_released().any(|released| released.covers(diff))
+    }
+
+    fn add_released_diff(&mut self, diff: CutRange, since: Cut) {
+        let released = Released::Diff { diff, since };
+        if !self.is_released(diff) || !self.is_released(CutRange { after: since, ..diff }) {
+            self.released_diffs.drain(..(self.released_diffs.len() + 1).saturating_sub(MAX_RELEASED));
+            self.released_diffs.push(released);
+        }
+        self.let_go(|diff| released.covers(diff));
     }
 
     fn add_released(&mut self, mut range: CutRange) {
@@ -159,7 +197,7 @@ mod tests {
         CutRange { after: Cut(after), through: Cut(through) }
     }
 
-    /// Each reader has had every diff from the first cut to the second, and is held at the diff from there to the third.
+    /// Each reader has had nothing to hold from the first cut to the second, and is held at the diff from there to the third.
     fn held(readers: &[(u64, u64, u64)]) -> Holds {
         let mut holds = Holds::default();
         for &(since, after, through) in readers {
@@ -169,8 +207,8 @@ mod tests {
         holds
     }
 
-    fn release(holds: &mut Holds, after: Option<u64>, through: u64) -> (Vec<CutRange>, Option<CutRange>) {
-        holds.release(Release { epoch: EPOCH, after: after.map(Cut), through: Cut(through) });
+    fn release_range(holds: &mut Holds, after: Option<u64>, through: u64) -> (Vec<CutRange>, Option<CutRange>) {
+        holds.release_range(Release { epoch: EPOCH, after: after.map(Cut), through: Cut(through) });
         (holds.released.clone(), holds.first_held().map(|(_, diff)| diff))
     }
 
@@ -178,39 +216,77 @@ mod tests {
     fn the_release_of_a_later_diff_leaves_an_earlier_one_held_however_often_it_is_sent() {
         let holds = &mut held(&[(15, 19, 20), (5, 9, 10)]);
         for after in [None, None, Some(19)] {
-            assert_eq!(release(holds, after, 20), (vec![range(15, 20)], Some(range(9, 10))));
+            assert_eq!(release_range(holds, after, 20), (vec![range(15, 20)], Some(range(9, 10))));
         }
-        assert_eq!(release(holds, None, 10), (vec![range(5, 10), range(15, 20)], None));
+        assert_eq!(release_range(holds, None, 10), (vec![range(5, 10), range(15, 20)], None));
     }
 
     #[test]
     fn a_cursor_of_no_held_diff_releases_all_up_to_it() {
         let holds = &mut held(&[(5, 9, 10), (15, 19, 20), (25, 29, 30)]);
-        assert_eq!(release(holds, None, 22), (vec![range(0, 22)], Some(range(29, 30))));
+        assert_eq!(release_range(holds, None, 22), (vec![range(0, 22)], Some(range(29, 30))));
     }
 
     #[test]
     fn a_merged_diff_takes_the_place_of_its_parts_and_needs_its_own_release() {
         let holds = &mut held(&[(5, 9, 10), (7, 7, 40)]);
-        assert_eq!(release(holds, Some(9), 10), (vec![range(9, 10)], Some(range(7, 40))));
+        assert_eq!(release_range(holds, Some(9), 10), (vec![range(9, 10)], Some(range(7, 40))));
     }
 
     #[test]
     fn both_ends_tell_a_diff_from_a_merged_one_that_ends_with_it() {
         let holds = &mut held(&[(2, 2, 20), (15, 19, 20)]);
-        assert_eq!(release(holds, Some(19), 20), (vec![range(15, 20)], Some(range(2, 20))));
+        assert_eq!(release_range(holds, Some(19), 20), (vec![range(15, 20)], Some(range(2, 20))));
     }
 
     #[test]
     fn small_diffs_that_one_reader_has_had_release_no_sum_that_another_is_held_at() {
         let holds = &mut held(&[(5, 5, 10), (2, 19, 20)]);
-        assert_eq!(release(holds, None, 20), (vec![range(10, 20)], Some(range(5, 10))));
+        assert_eq!(release_range(holds, None, 20), (vec![range(10, 20)], Some(range(5, 10))));
     }
 
     #[test]
     fn stored_cursors_stand_for_all_diffs_up_to_them() {
         let holds = &mut Holds::of_cursors(Some((EPOCH, Cut(10))), Some((EPOCH, Cut(20))));
         assert_eq!((&holds.released[..], holds.first_held()), (&[range(0, 10)][..], Some((EPOCH, range(0, 20)))));
-        assert_eq!(release(holds, None, 20), (vec![range(0, 20)], None));
+        assert_eq!(release_range(holds, None, 20), (vec![range(0, 20)], None));
+    }
+
+    /// Which of the diffs between the cuts 0 and 30 go after a release.
+    fn release(holds: &mut Holds, after: Option<u64>, through: u64) -> Vec<CutRange> {
+        holds.release(Release { epoch: EPOCH, after: after.map(Cut), through: Cut(through) });
+        let all = (1..=30).flat_map(|through| (0..through).map(move |after| range(after, through)));
+        all.filter(|&diff| holds.is_released(diff)).collect()
+    }
+
+    #[test]
+    fn the_release_of_a_merged_diff_lets_none_of_its_parts_go_however_it_is_named_or_repeated() {
+        for first in [None, Some(5)] {
+            let holds = &mut held(&[(9, 9, 10), (5, 5, 20)]);
+            for after in [first, None, Some(5)] {
+                assert_eq!(release(holds, after, 20), [range(5, 20)]);
+            }
+            assert_eq!((holds.first_held(), holds.released_diffs.len()), (None, 1));
+        }
+    }
+
+    #[test]
+    fn a_released_diff_may_begin_wherever_its_reader_has_had_only_progress() {
+        let holds = &mut held(&[(18, 19, 20), (9, 9, 10)]);
+        assert_eq!(release(holds, None, 20), [range(18, 20), range(19, 20)]);
+        assert_eq!(holds.first_held(), Some((EPOCH, range(9, 10))));
+    }
+
+    #[test]
+    fn a_diff_whose_notice_has_been_replaced_is_released_without_the_later_one_or_its_parts() {
+        let replaced = || held(&[(5, 5, 7), (5, 5, 20)]);
+        assert_eq!(release(&mut replaced(), Some(5), 7), [range(5, 7)]);
+        assert_eq!(release(&mut replaced(), None, 7), [range(5, 7), range(6, 7)]);
+    }
+
+    #[test]
+    fn only_a_cursor_of_no_held_diff_releases_a_range() {
+        let holds = &mut held(&[(9, 9, 10)]);
+        assert_eq!(release(holds, None, 2), [range(0, 1), range(0, 2), range(1, 2)]);
     }
 }

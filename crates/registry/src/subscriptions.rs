@@ -455,6 +455,11 @@ impl Registry {
             Action::ReleaseDiff(release) => {
                 subscription.adopt_earlier_holds();
                 self.subscriptions.note(self.next, &name);
+                return self.change_holds(&name, effects, |holds| holds.release_range(release));
+            }
+            Action::ReleaseOnly(release) => {
+                subscription.adopt_earlier_holds();
+                self.subscriptions.note(self.next, &name);
                 return self.change_holds(&name, effects, |holds| holds.release(release));
             }
             Action::Lease { lasts, number, attempt } => {

@@ -310,7 +310,7 @@ impl Readers<'_> {
 
     async fn release(&self, rng: &mut Rng, through: Cut) {
         let (Reply::Status(status), _) = retry(self.cluster, rng, Request::Status).await else { panic!("no status") };
-        let release = Action::ReleaseDiff(Release { epoch: status.epoch, after: None, through });
+        let release = Action::ReleaseOnly(Release { epoch: status.epoch, after: None, through });
         retry(self.cluster, rng, Request::ChangeSubscription(name(), release)).await;
     }
 

@@ -41,6 +41,7 @@ use crate::{
 const SEEDS: u64 = 14;
 const RETENTION: Duration = Duration::from_secs(6);
 const DURATION: Duration = Duration::from_secs(60);
+const HOLD_ABOVE: u64 = 3;
 const SOURCE: SourceId = SourceId(0);
 /// Each answer is its query's name and the source's position. `v0` is of a program that fails at times, and the last query fails soon.
 const QUERIES: [(&str, &str); 4] = [
@@ -61,6 +62,8 @@ fn symbol(text: &str) -> Constant {
 struct Story<'a> {
     cluster: &'a Cluster,
     epoch: Epoch,
+    /// Whether the subscription has `hold_above` all the time.
+    holds: bool,
     /// All that the registry has ever listed.
     members: RefCell<BTreeMap<(QueryId, Position), Member>>,
     /// The queries that readers have had, by the registry's position.
@@ -93,7 +96,7 @@ fn a_fresh_cursor_is_good_at_a_gateway_that_has_yet_to_hear_of_its_cut() {
     };
     cluster.block_on(async {
         let (epoch, (members, seen)) = (status(cluster).await.epoch, Default::default());
-        Story { cluster, epoch, members, seen }.define(rng, None, None).await;
+        Story { cluster, epoch, holds: false, members, seen }.define(rng, None, None).await;
         cluster.world().set_latencies(STALLING);
         while cluster.now() < 2 * DURATION {
             ask(cluster, Request::Write { source: SOURCE, batch: Transaction::default().into() }).await;
@@ -129,6 +132,7 @@ fn tell_stories(replaces: bool) {
                 &Story {
                     cluster,
                     epoch: status(cluster).await.epoch,
+                    holds: false,
                     members: RefCell::default(),
                     seen: RefCell::default(),
                 },
@@ -204,7 +208,8 @@ impl Story<'_> {
             retry(self.cluster, &mut rng, request).await;
             if rng.bool() {
                 let some = QUERIES.iter().filter(|_| rng.bool()).map(|&(name, _)| name.to_owned()).collect();
-                let (queries, hold_above) = ((rng.u8(..4) > 0).then_some(some), (rng.u8(..4) == 0).then_some(3));
+                let (queries, hold_above) =
+                    ((rng.u8(..4) > 0).then_some(some), (rng.u8(..4) == 0).then_some(HOLD_ABOVE));
                 self.define(&mut rng, queries, hold_above).await;
             }
         }
@@ -233,6 +238,7 @@ impl Story<'_> {
     }
 
     async fn define(&self, rng: &mut Rng, queries: Option<Vec<String>>, hold_above: Option<u64>) {
+        let hold_above = hold_above.or(self.holds.then_some(HOLD_ABOVE));
         loop {
             let reply = ask(self.cluster, Request::Subscriptions(Question::Version(name()))).await;
             let Reply::Version(version) = reply else { panic!("{reply:?}") };
@@ -277,7 +283,7 @@ impl Story<'_> {
                     Reply::Queries(next) => change = Some(next),
                     Reply::Notice(notice) if notice.code == "held" => {
                         let through = Cut(notice.since_cut);
-                        let release = Action::ReleaseDiff(Release { epoch: self.epoch, after: None, through });
+                        let release = Action::ReleaseOnly(Release { epoch: self.epoch, after: None, through });
                         ask(self.cluster, Request::ChangeSubscription(name(), release)).await;
                     }
                     Reply::Opened(_) | Reply::Sources(_) | Reply::Notice(_) => {}

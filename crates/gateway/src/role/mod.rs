@@ -327,7 +327,7 @@ impl Gateway {
                 shared.call(io, request_id, Purpose::Registry, log::Request::Subscriptions(question));
             }
             Request::ChangeSubscription(name, action) => {
-                let has_cursor = matches!(action, Action::Acknowledge(Some(_), _) | Action::ReleaseDiff(_));
+                let has_cursor = matches!(action, Action::Acknowledge(Some(_), _) | Action::ReleaseOnly(_));
                 let purpose = if has_cursor { Purpose::Acknowledge } else { Purpose::Registry };
                 shared.call(io, request_id, purpose, calls::change_subscription(name, action));
             }

@@ -105,6 +105,7 @@ pub(super) fn commands(format: u32) -> Vec<Command> {
         let lead = Lead { cuts, without: [ViewId(2)].into(), except: [QueryId(1)].into() };
         commands.push(Command::Lead { tenant: "acme".into(), epoch: EPOCH, lead });
         commands.push(Command::Claim { tenant: "acme".into(), epoch: EPOCH, cut: Cut(9450) });
+        commands.push(on("kept", Action::ReleaseOnly(Release { epoch: EPOCH, after: None, through: Cut(9101) })));
     }
     commands
 }

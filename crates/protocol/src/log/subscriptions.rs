@@ -103,12 +103,14 @@ pub enum Action {
     },
     /// Notes that a reader is held at a diff: a `Done` reply.
     HoldDiff(Hold),
-    /// Lets a diff go, whatever its size: a `Done` reply.
+    /// As [`Action::ReleaseOnly`], and with the diff all that lies within its cuts, in the logs of format 12.
     ReleaseDiff(Release),
     /// Sets [`Summary::snapshot_order`]: a `Done` reply.
     OrderSnapshot,
     /// Raises [`Summary::series`] for the holder of this lease: a `Done` reply, or [`Outcome::Leased`].
     BeginSeries(u64),
+    /// Lets a diff go, whatever its size: a `Done` reply.
+    ReleaseOnly(Release),
 }
 
 /// A diff that a reader is held at.
@@ -118,7 +120,7 @@ pub struct Hold {
     pub epoch: Epoch,
     /// Its two ends.
     pub diff: CutRange,
-    /// The reader has had each diff from this cut up to the held one, and none of those merged.
+    /// The reader has had only progress since this cut. In the logs of format 12 it may have had plain diffs too.
     pub passed_since: Cut,
     /// The number of the reader's lease.
     pub lease: Option<u64>,
@@ -135,6 +137,54 @@ pub struct Release {
     pub after: Option<Cut>,
     /// Its end.
     pub through: Cut,
+}
+
+/// What a subscription lets go, whatever its size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Released {
+    /// Every diff that lies within these cuts.
+    Range(CutRange),
+    /// One diff. No part of a merged one goes with it, as a part may be far larger than the whole.
+    Diff {
+        /// Its two ends.
+        diff: CutRange,
+        /// It may begin as early as this, since nothing has changed in between.
+        since: Cut,
+    },
+}
+
+impl Released {
+    /// Its two ends.
+    pub fn cuts(self) -> CutRange {
+        let (Released::Range(cuts) | Released::Diff { diff: cuts, .. }) = self;
+        cuts
+    }
+
+    /// Whether it lets the diff with these ends go.
+    pub fn covers(self, event: CutRange) -> bool {
+        match self {
+            Released::Range(range) => range.contains(event),
+            Released::Diff { diff, since } => {
+                event.through == diff.through && (since..=diff.after).contains(&event.after)
+            }
+        }
+    }
+
+    /// Its ends, if it is one merged diff.
+    pub fn merged(self) -> Option<CutRange> {
+        let Released::Diff { diff, .. } = self else { return None };
+        (diff.after.next() < diff.through).then_some(diff)
+    }
+
+    /// Where a merged diff after a `cursor` should end, from the cut `earliest` on, so that no released diff is held again as a part of it.
+    /// That is the end of one which begins at the cursor, or else the next end or beginning of any.
+    pub fn next_stop(all: &[Released], cursor: Cut, earliest: Cut) -> Option<Cut> {
+        let is_ahead = |&cut: &Cut| cut > cursor && cut >= earliest;
+        let ends = all.iter().map(|it| (it, it.cuts().through)).filter(|(_, end)| is_ahead(end));
+        let own = ends.filter(|&(it, through)| it.covers(CutRange { after: cursor, through })).map(|(_, end)| end);
+        let starts = all.iter().filter(|it| matches!(it, Released::Diff { .. })).map(|it| it.cuts().after);
+        own.max().or_else(|| starts.chain(all.iter().map(|it| it.cuts().through)).filter(is_ahead).min())
+    }
 }
 
 /// How far a subscription's reader has come.
@@ -203,8 +253,8 @@ pub struct Summary {
     pub has_all: bool,
     /// A diff of more rows is held.
     pub hold_above: Option<u64>,
-    /// Unless it lies within one of these, which are in order.
-    pub released: Option<(Epoch, Vec<CutRange>)>,
+    /// Unless one of these covers it.
+    pub released: Option<(Epoch, Vec<Released>)>,
     /// The earliest diff that is held, as far as readers have found.
     pub held: Option<(Epoch, CutRange)>,
     /// Its cursor, which may have expired.
@@ -227,8 +277,8 @@ pub struct Summary {
 
 impl Summary {
     /// What it has released in an epoch.
-    pub fn released_in(&self, epoch: Epoch) -> &[CutRange] {
-        self.released.as_ref().filter(|(own, _)| *own == epoch).map_or(&[], |(_, ranges)| ranges)
+    pub fn released_in(&self, epoch: Epoch) -> &[Released] {
+        self.released.as_ref().filter(|(own, _)| *own == epoch).map_or(&[], |(_, released)| released)
     }
 }
 

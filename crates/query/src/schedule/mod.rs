@@ -222,11 +222,9 @@ impl Tenants {
     /// Keeps a saved answer for as long as the registry has it. Gives false if the registry has yet to tell of one of that size.
     pub(crate) fn set_fetched(&mut self, answer: SavedAnswer, bytes: Vec<u8>) -> bool {
         let query = self.tenants.get_mut(&answer.tenant).and_then(|tenant| tenant.queries.get_mut(&answer.query));
-        let Some(query) = query.filter(|it| it.unfetched(answer.cut).is_some_and(|saved| saved.size == bytes.len()))
-        else {
+        if !query.is_some_and(|query| query.set_fetched(answer.cut, bytes)) {
             return false;
-        };
-        query.set_fetched(answer.cut, &Changes::from_bytes(bytes.into()));
+        }
         self.events.push(TenantEvent::Changed(answer.query));
         true
     }

@@ -232,9 +232,9 @@ impl Watches {
             self.gateways.iter().flat_map(|(&link, it)| it.unsettled.iter().map(move |&id| WatchKey { link, id }));
         let watches = keys.filter_map(|key| self.watches.get(&key));
         let accepted = watches.filter_map(|watch| Some((watch.needs_diffs_after()?, &*watch.queries)));
-        // The reader of a named subscription subscribes anew when its diff is released.
+        // The reader of a named subscription subscribes anew when its diff is released, and for the snapshot in place of that.
         let pending = self.pending.values().filter_map(|(_, it)| match it.start {
-            Start::After(cut) if it.span.is_some() => Some((cut, &*it.queries)),
+            Start::After(cut) | Start::SnapshotAt(cut) if it.span.is_some() => Some((cut, &*it.queries)),
             _ => None,
         });
         for (cut, queries) in accepted.chain(pending) {

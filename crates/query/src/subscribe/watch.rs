@@ -95,6 +95,13 @@ enum NextEvent {
     Partial(Cut),
 }
 
+impl NextEvent {
+    fn cut(self) -> Cut {
+        let (NextEvent::Diff(cut) | NextEvent::Merged(cut) | NextEvent::Partial(cut)) = self;
+        cut
+    }
+}
+
 /// A position within the first of a watch's next diffs.
 #[derive(Clone, Copy)]
 struct DiffOffset {
@@ -225,8 +232,8 @@ impl Watch {
             Start::Snapshot | Start::SnapshotAt(_) if !may_read => return Ok(Admission::Defer),
             Start::SnapshotAt(cut) => {
                 let cut = cut.max(subscription.not_before).max(span.first.unwrap_or_default());
-                // The history leads on from `first`, so the answers at an earlier cut have to be recomputed.
-                let exact = (tenants.history.floor..first).contains(&cut).then_some(cut);
+                // The history leads on from `first`, so the answers at an earlier cut are saved ones, or have to be recomputed.
+                let exact = Some(cut);
                 watch.want(PieceKind::Snapshot, Wanted { first: first.max(cut), exact, ..Wanted::default() });
                 return Ok(Admission::Accept(watch, None));
             }
@@ -259,8 +266,7 @@ impl Watch {
         if watch.is_in_gap(kept, tenants) {
             return Ok(Admission::Reject(EndReason::Gone));
         }
-        let is_kept =
-            |(NextEvent::Diff(cut) | NextEvent::Merged(cut) | NextEvent::Partial(cut))| cut >= subscription.not_before;
+        let is_kept = |next: NextEvent| next.cut() >= subscription.not_before;
         if span.first.is_none() && cursor >= since && watch.next_event(tenants)?.is_none_or(is_kept) {
             let may_yet_differ = cursor.max(reached).next() < subscription.not_before;
             return Ok(if may_yet_differ { Admission::Defer } else { Admission::Accept(watch, None) });

@@ -151,15 +151,22 @@ impl Query {
         self.acked.iter().filter_map(|acked| acked.saved.as_deref()).chain(self.gap_answers.values())
     }
 
-    /// That answer has been fetched.
-    pub(crate) fn set_fetched(&mut self, cut: Cut, rows: &Changes) {
-        let (lacks, others, rows) = split_prefix(rows);
-        let acked = self.acked.iter_mut().filter_map(|acked| acked.saved.as_deref_mut());
-        let both = acked.chain(self.gap_answers.get_mut(&cut));
-        for saved in both.filter(|saved| saved.cut == cut) {
+    /// Takes what the registry has given for a cut. Returns false if that is no answer which it lacks.
+    ///
+    /// A cut may have an acknowledged answer and a wait's. The first is the second with a prefix, and so serves for both.
+    pub(crate) fn set_fetched(&mut self, cut: Cut, bytes: Vec<u8>) -> bool {
+        let acked = self.acked.iter_mut().filter_map(|acked| acked.saved.as_deref_mut()).filter(|it| it.cut == cut);
+        let served = acked.chain(self.gap_answers.get_mut(&cut)).skip_while(|saved| saved.size != bytes.len());
+        let unfetched = Vec::from_iter(served.filter(|saved| saved.rows.is_none()));
+        if unfetched.is_empty() {
+            return false;
+        }
+        let (lacks, others, rows) = split_prefix(&Changes::from_bytes(bytes.into()));
+        for saved in unfetched {
             (saved.rows, saved.others) = (Some(rows.clone()), others.clone());
             saved.lacks.get_or_insert(lacks.clone());
         }
+        true
     }
 
     /// Applies a row of the registry about its acknowledgements, its saved answers or its work.

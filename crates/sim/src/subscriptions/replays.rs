@@ -1,6 +1,7 @@
 //! A reader that keeps no cursor: it applies each event, acknowledges few, and replays from there. Snapshots are ordered meanwhile.
 //!
-//! Whenever it comes further than it has ever been, it must have just the answers of that cut.
+//! Whenever it comes further than it has ever been, it must have just the answers of that cut. With `hold_above` it gets no large diff
+//! but those that it has released, some of them late, and an ordered snapshot is of the order's own cut.
 
 use cutwater_gateway::Replay;
 use cutwater_protocol::watch::PieceKind;
@@ -9,6 +10,15 @@ use super::*;
 
 #[test]
 fn a_replay_ends_with_the_queries_and_answers_of_its_cut() {
+    tell_stories(false);
+}
+
+#[test]
+fn nothing_gets_round_a_hold_in_a_replay() {
+    tell_stories(true);
+}
+
+fn tell_stories(holds: bool) {
     let first = std::env::var("SEED").map_or(0, |seed| seed.parse().expect("a number"));
     let mut snapshots = 0;
     for seed in first..first + SEEDS {
@@ -17,7 +27,7 @@ fn a_replay_ends_with_the_queries_and_answers_of_its_cut() {
         cluster.limit.set((4 * DURATION, "a replay does not catch up"));
         cluster.block_on(async {
             let (epoch, (members, seen)) = (status(cluster).await.epoch, Default::default());
-            let story = &Story { cluster, epoch, members, seen };
+            let story = &Story { cluster, epoch, holds, members, seen };
             story.define(rng, None, None).await;
             let readers = [task(story.replay(rng.fork(), count)), task(story.order(rng.fork()))];
             let others =
@@ -33,12 +43,39 @@ impl Story<'_> {
     async fn order(&self, mut rng: Rng) {
         while self.pause(&mut rng, 120_000).await {
             retry(self.cluster, &mut rng, Request::ChangeSubscription(name(), Action::OrderSnapshot)).await;
+            if self.holds {
+                self.check_order(&mut rng).await;
+            }
         }
+    }
+
+    /// Asks for the snapshot that is ordered, a little later. That may be refused, but is of no other cut.
+    async fn check_order(&self, rng: &mut Rng) {
+        self.pause(rng, 5000).await;
+        let reply = ask(self.cluster, Request::Subscriptions(Question::Lookup(name()))).await;
+        let Reply::Subscriptions(Outcome::Found(record)) = reply else { panic!("{reply:?}") };
+        let Some(order) = record.summary.snapshot_order else { return };
+        let Request::Watch(plain) = watch("t", WatchStart::Ordered) else { unreachable!() };
+        let reading = Reading { name: name().1, lease: None, renews: None, watched: None };
+        let request = Request::ReadSubscription(Watch { queries: Vec::new(), ..plain }, reading.into());
+        let exchange = Exchange::open(self.cluster, rng, request);
+        let at = loop {
+            match exchange.next(Duration::MAX).await.expect("no deadline") {
+                Reply::Piece(at, _) => break at,
+                Reply::Opened(_) | Reply::Queries(_) | Reply::Sources(_) => {}
+                reply => return assert!(is_inconclusive(&reply) || code(&reply) == Some(ErrorCode::CursorGone)),
+            }
+        };
+        let reply = ask(self.cluster, Request::Cuts { from: at.cut.previous(), limit: 1 }).await;
+        let Reply::Cuts(cuts) = reply else { panic!("{reply:?}") };
+        let is_late = cuts.iter().any(|(cut, vector)| *cut < at.cut && vector.registry() >= order);
+        assert!(!is_late, "the snapshot at cut {} is later than its order", at.cut);
     }
 
     /// Counts the `snapshots` that come to a stream which has resumed.
     async fn replay(&self, mut rng: Rng, snapshots: &mut u64) {
         let (mut answers, mut is_acknowledged, mut last) = (Answers::default(), false, None);
+        let mut shown = BTreeSet::new();
         loop {
             if !self.pause(&mut rng, 25_000).await && last.is_none() {
                 last = Some(status(self.cluster).await.cut);
@@ -55,7 +92,12 @@ impl Story<'_> {
                 match exchange.next(Duration::MAX).await.expect("no deadline") {
                     Reply::Queries(next) => change = Some(next),
                     Reply::Notice(notice) if notice.code == "held" => {
-                        let release = Action::Release(self.epoch, Cut(notice.since_cut));
+                        let (after, through) = (None, Cut(notice.since_cut));
+                        shown.insert((through, notice.rows.expect("a held diff has rows")));
+                        if self.holds && last.is_none() && rng.u8(..16) == 0 {
+                            self.cluster.sleep(2 * RETENTION).await;
+                        }
+                        let release = Action::ReleaseOnly(Release { epoch: self.epoch, after, through });
                         ask(self.cluster, Request::ChangeSubscription(name(), release)).await;
                     }
                     Reply::Opened(_) | Reply::Sources(_) | Reply::Notice(_) => {}
@@ -63,6 +105,9 @@ impl Story<'_> {
                         exchange.credit(piece.weight());
                         let Piece { last: true, kind, .. } = *pieces.push_mut(piece) else { continue };
                         *snapshots += u64::from(is_acknowledged && kind == PieceKind::Snapshot);
+                        let rows = RowRun::join(pieces.clone()).into_iter().map(|(.., rows)| rows.len() as u64).sum();
+                        let is_large = self.holds && kind != PieceKind::Snapshot && rows > HOLD_ABOVE;
+                        assert!(!is_large || shown.contains(&(at.cut, rows)), "cut {} was not held", at.cut);
                         let change = change.as_mut().expect("queries come first");
                         // Such a diff may leave the rows wrong until its snapshot, and to acknowledge it changes nothing.
                         let is_provisional = at.cursor.ends_with("provisional");

@@ -11,6 +11,7 @@ use crate::{
     role::cuts::{Cuts, TenantBehind},
 };
 
+#[derive(Clone)]
 pub(super) struct BehindState {
     /// That of the client's cursor, until an evaluator has said what it stands for.
     digest: Option<BehindDigest>,

@@ -78,12 +78,13 @@ impl WatchState {
                     self.inbox.push_front(watch::Reply::Piece(id, piece));
                     return Ok(None);
                 }
-                watch::Reply::Piece(_, piece) if self.replace_merged(context, &piece)? => {}
+                watch::Reply::Piece(_, piece) if self.replace_event(context, &piece)? => {}
                 watch::Reply::Piece(_, piece) => self.emit(context, piece)?,
-                // What may yet be refused for taking too long opens only with its first piece.
+                // What may yet be refused, as for taking too long, opens only with its first piece.
                 watch::Reply::Accepted(..)
                     if matches!(self.start, Start::Answer | Start::Check(_))
                         || self.needs_tip()
+                        || self.may_refuse_order()
                         || !self.at_least().is_empty() => {}
                 watch::Reply::Accepted(..) => self.open(context.shared),
                 watch::Reply::Behind(_, told) => self.behind.as_mut().expect("a partial watch").later.push_back(told),

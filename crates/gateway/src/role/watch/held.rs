@@ -5,7 +5,7 @@ use std::time::Duration;
 use cutwater_api::Waiting;
 use cutwater_protocol::{
     Cut, CutRange,
-    log::subscriptions::{Acknowledged, Action, Hold},
+    log::subscriptions::{Acknowledged, Action, Hold, Released},
 };
 
 use super::{Context, WatchState};
@@ -15,23 +15,22 @@ use crate::role::{calls, calls::Purpose, cuts::Cuts};
 const RELEASED_RETENTIONS: u32 = 2;
 
 impl WatchState {
-    /// The end of the next range that its subscription has released, if the client has yet to come there.
-    pub(super) fn next_released(&self, cuts: &Cuts) -> Option<Cut> {
-        let mut ends = self.summary()?.released_in(cuts.epoch()).iter().map(|range| range.through);
-        ends.find(|&end| self.after().is_some_and(|after| after < end))
+    /// The cut at which its next merged diff has to end for the sake of a released one, from the `earliest` on.
+    pub(super) fn next_released(&self, cuts: &Cuts, earliest: Cut) -> Option<Cut> {
+        Released::next_stop(self.summary()?.released_in(cuts.epoch()), self.after()?, earliest)
     }
 
     /// The same, if the floor has not passed that, and is `due` not far beyond it.
     pub(super) fn released_before(&self, due: Cut, retention: Duration, cuts: &Cuts) -> Option<Cut> {
-        let cut = self.next_released(cuts)?;
+        let cut = self.next_released(cuts, cuts.follower.floor())?;
         let overdue = Duration::from_millis(cuts.follower.at(due)?.time.saturating_sub(cuts.follower.at(cut)?.time));
-        ((cuts.follower.floor()..due).contains(&cut) && overdue <= retention * RELEASED_RETENTIONS).then_some(cut)
+        (cut < due && overdue <= retention * RELEASED_RETENTIONS).then_some(cut)
     }
 
     /// Tells the registry, and only then the client, whose release may name the diff by its end alone.
     pub(super) fn on_held(&mut self, context: &mut Context, diff: CutRange, rows: u64) {
         let (cuts, reader) = (&context.shared.cuts, self.reader());
-        let passed_since = reader.passed_since.map_or(diff.after, |since| since.min(diff.after));
+        let passed_since = reader.unchanged_since.map_or(diff.after, |since| since.min(diff.after));
         let pin = |cut| {
             let (cursor, vector) = ((cuts.epoch(), cut), cuts.follower.at(cut)?);
             let (position, time) = (vector.registry(), vector.time);

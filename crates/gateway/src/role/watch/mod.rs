@@ -138,7 +138,7 @@ pub(super) struct WatchState {
     start: Start,
     /// The earliest cut that its next event can have, once it has subscribed. The gateway keeps the cuts from there on.
     pub(super) needs_cuts_from: Option<Cut>,
-    /// If it is catching up, the cut at which the floor was first held for it. No event is of an earlier one.
+    /// If it is catching up, the cut at which the floor was first held for it. No diff is of an earlier one.
     catches_up_from: Option<Cut>,
     /// The copy that has refused its cursor, until it has come to the tip at another.
     refused_by: Option<NodeId>,
@@ -286,6 +286,13 @@ impl WatchState {
         if self.may_go_on() {
             position = self.go_on(context)?;
         }
+        // A large snapshot may take longer than this. Its refusal then comes as an event.
+        if now >= self.last_event + OPEN_TIMEOUT
+            && matches!(self.stage, Stage::Subscribed { handle: Some(handle), .. } if handle.accepted.is_some())
+            && self.may_refuse_order()
+        {
+            self.open(context.shared);
+        }
         let opening = if self.opened { Instant::NEVER } else { self.last_event + OPEN_TIMEOUT };
         let deadline = opening.min(match self.stage {
             Stage::Subscribed { handle: None, since } => since + NO_COPY_TIMEOUT,
@@ -376,7 +383,11 @@ impl WatchState {
         let floor = cuts.follower.floor();
         let kept = self.needs_cuts_from.filter(|_| self.is_between_events());
         let kept = kept.map_or(floor, |cut| cut.max(cuts.follower.kept_from).min(floor));
-        let kept = kept.max(self.catches_up_from.max(self.fell_back_from.map(Cut::next)).unwrap_or_default());
+        let kept = match self.start {
+            Start::SnapshotAt(cut) if cut >= cuts.follower.kept_from && cuts.follower.at(cut).is_some() => cut,
+            _ => kept.max(self.catches_up_from.unwrap_or_default()),
+        };
+        let kept = kept.max(self.fell_back_from.map(Cut::next).unwrap_or_default());
         let kept = kept.max(self.read.as_ref().map_or(Cut(0), |read| read.not_before));
         let mut not_before = kept.max(match self.start {
             Start::SnapshotAt(cut) => cut,

@@ -69,8 +69,8 @@ pub(super) struct Reader {
     told: Option<Waiting>,
     /// The diff that it is held at, and how many rows that has, until the client is told.
     pub(super) held: Option<(CutRange, u64)>,
-    /// The client has had each diff since this cut, and none of those merged.
-    pub(super) passed_since: Option<Cut>,
+    /// The client has had only progress since this cut.
+    pub(super) unchanged_since: Option<Cut>,
     /// The cut of the last event that it has passed on.
     pub(super) last_cut: Option<Cut>,
 }
@@ -114,7 +114,7 @@ impl Reader {
             until: None,
             told: None,
             held: None,
-            passed_since: None,
+            unchanged_since: None,
             last_cut: None,
         }
     }
@@ -129,6 +129,11 @@ impl Reader {
         (self.has, self.position, self.needs_locating) = (Vec::new(), Position(0), false);
     }
 
+    /// Its client goes on from its cursor after all.
+    pub(super) fn recall_queries(&mut self) {
+        (self.cut_short, self.needs_locating) = (None, true);
+    }
+
     fn record(&self) -> &Record {
         self.record.as_ref().expect("a reader begins with its lookup")
     }
@@ -141,9 +146,15 @@ impl Reader {
         }
     }
 
-    /// For a client that is at the cut `after`, or else wants a snapshot.
-    fn plan(&self, cuts: &Cuts, after: Option<Cut>, not_before: Cut) -> Result<Plan, Obstacle> {
+    /// For a client that is at a cut, or else wants a snapshot.
+    fn plan(&self, cuts: &Cuts, start: Start, not_before: Cut) -> Result<Plan, Obstacle> {
         let record = self.record();
+        // A snapshot of the present has no such cut, and no query that has failed.
+        let (after, wanted) = match start {
+            Start::After(cursor) => (Some(cursor), Some(cursor.next())),
+            Start::SnapshotAt(cut) => (None, Some(cut)),
+            _ => (None, None),
+        };
         let first_with = |from, position: Position| {
             let cut = cuts.follower.first_from(from, |vector| vector.registry() >= position);
             cut.ok_or(Obstacle::Cuts((Publisher::Registry, position.0)))
@@ -155,7 +166,7 @@ impl Reader {
         let until = loop {
             cut = first_with(cut, position)?;
             position = cuts.follower.at(cut).ok_or(Obstacle::Cuts((Publisher::Cuts, cut.0)))?.registry();
-            let next_event = after.filter(|_| !is_over(position)).map(|after| cut.max(after.next()));
+            let next_event = wanted.filter(|_| !is_over(position)).map(|wanted| cut.max(wanted));
             let has_no_diffs = |it: &&Member| next_event.is_none_or(|cut| it.has_ended_by(position, cut));
             match (record.members_at(position).filter(has_no_diffs).find_map(failure), record.next_change(position)) {
                 (None, until) => break until,
@@ -227,7 +238,7 @@ impl WatchState {
         let released = self.reader().record.as_ref().map(|known| known.summary.released.clone());
         self.take_record(record)?;
         if released.is_some_and(|released| released != self.reader().record().summary.released)
-            && let Some(cut) = self.next_released(&context.shared.cuts)
+            && let Some(cut) = self.next_released(&context.shared.cuts, self.needs_cuts_from.unwrap_or_default())
         {
             self.reader().return_to_released(&context.shared.cuts, cut);
         }
@@ -279,15 +290,15 @@ impl WatchState {
             };
         let has = record.members_at(position).filter(|_| after.is_some());
         (reader.has, reader.position) = (has.map(|member| (member.id, member.name.clone())).collect(), position);
-        (reader.has_at, reader.passed_since) = (position, after);
+        (reader.has_at, reader.unchanged_since) = (position, after);
         Ok(())
     }
 
     /// Takes the queries of the next span. Returns false if it has to wait for the subscription to change.
     pub(super) fn begin_span(&mut self, context: &mut Context, not_before: Cut) -> Result<bool, LogPosition> {
-        let (after, reader) = (self.after(), self.reader());
+        let (start, after, reader) = (self.start, self.after(), self.reader());
         (reader.needs_review, reader.held) = (false, None);
-        match reader.plan(&context.shared.cuts, after, not_before) {
+        match reader.plan(&context.shared.cuts, start, not_before) {
             Ok(Plan { queries, views, span, position, until }) => {
                 (reader.span, reader.span_at, reader.until, reader.is_announced) = (span, position, until, false);
                 (self.ids, self.request.queries) = queries.into_iter().unzip();
@@ -324,7 +335,7 @@ impl WatchState {
     fn review(&mut self, context: &mut Context) -> Option<LogPosition> {
         let is_planned = matches!(self.stage, Stage::Subscribed { .. } | Stage::Idle { .. });
         let reader = self.reader.as_ref().filter(|reader| reader.needs_review && is_planned)?;
-        match reader.plan(&context.shared.cuts, self.after(), self.needs_cuts_from.unwrap_or_default()) {
+        match reader.plan(&context.shared.cuts, self.start, self.needs_cuts_from.unwrap_or_default()) {
             Err(Obstacle::Cuts(position)) => return Some(position),
             Ok(Plan { queries, span, until, .. })
                 if (until, span.hold_above) == (reader.until, reader.span.hold_above)
@@ -372,10 +383,7 @@ impl WatchState {
         let reader = self.reader.as_mut()?;
         reader.told = None;
         if piece.kind != PieceKind::Progress {
-            (reader.held, reader.last_cut) = (None, Some(piece.cut));
-        }
-        if matches!(piece.kind, PieceKind::Snapshot | PieceKind::Merged) {
-            reader.passed_since = Some(piece.cut);
+            (reader.held, reader.last_cut, reader.unchanged_since) = (None, Some(piece.cut), Some(piece.cut));
         }
         if std::mem::replace(&mut reader.is_announced, true) {
             return None;

@@ -8,6 +8,9 @@
 //!
 //! **On an order.** A subscription's order takes effect at the first cut that includes it, as a change of its queries does. A reader
 //! that is before that cut skips to a snapshot there. So it passes no diff that came after the order, however often it begins again.
+//!
+//! An evaluator that has no answers at the cut gives those of a later one. With `hold_above` no such snapshot is passed on, whatever
+//! the reason: the order lapses, or the replay begins again.
 
 use std::sync::Arc;
 
@@ -18,7 +21,7 @@ use cutwater_protocol::{
 };
 use cutwater_topology::Publisher;
 
-use super::{Context, LogPosition, Stage, WatchState, behind::BehindState, ending::gone};
+use super::{Context, LogPosition, Stage, WatchState, behind::BehindState};
 use crate::{
     EventHeader, Refusal, Replay,
     cursor::ReplayTag,
@@ -30,8 +33,8 @@ use crate::{
 pub(super) struct Snapshots {
     /// The position of the last order that it has looked at.
     order: Option<Position>,
-    /// The cut of the merged diff that the next one stands for.
-    replaces: Option<Cut>,
+    /// Where it was before it turned to that order, and who was behind there, until it has the snapshot.
+    before_order: Option<(Start, Option<Box<BehindState>>)>,
 }
 
 impl WatchState {
@@ -58,35 +61,65 @@ impl WatchState {
     pub(super) fn make_up_for(&mut self, context: &mut Context, cut: Cut) {
         self.unsubscribe(context.io, context.evaluators);
         self.begin_snapshot(cut);
-        self.snapshots.replaces = Some(cut);
     }
 
     /// Begins with that snapshot, if the client has broken off before it.
     pub(super) fn finish_replay(&mut self, cuts: &Cuts) {
         if let (Replay::Unfinished, Start::After(cut)) = (self.request.replay, self.start) {
-            self.begin_snapshot(if cut < cuts.follower.floor() { self.tip } else { cut });
-            self.snapshots.replaces = Some(cut);
+            self.begin_snapshot(if cut < cuts.follower.floor() && !self.holds_diffs() { self.tip } else { cut });
         }
     }
 
-    /// Looks at the next piece of a replay. Returns whether the watch has turned to a snapshot in its place.
-    pub(super) fn replace_merged(&mut self, context: &mut Context, piece: &Piece) -> Result<bool, Refusal> {
+    /// Looks at the next piece. Returns whether the watch has turned to another event in its place.
+    pub(super) fn replace_event(&mut self, context: &mut Context, piece: &Piece) -> Result<bool, Refusal> {
         match piece.kind {
             PieceKind::Merged if self.request.replay == Replay::Asked && self.is_doubtful(piece) => {
                 self.make_up_for(context, piece.cut);
                 return Ok(true);
             }
-            PieceKind::Snapshot => {
-                self.request.replay = Replay::No;
-                if self.snapshots.replaces.take().is_some_and(|cut| cut < piece.cut) && self.holds_diffs() {
-                    return Err(gone(
-                        "a merged diff cannot be replayed, and a later snapshot would get round `hold_above`",
-                    ));
-                }
+            PieceKind::Snapshot if self.may_refuse_snapshot() && self.start != Start::SnapshotAt(piece.cut) => {
+                return self.give_up_snapshot(context).map(|()| true);
             }
+            PieceKind::Snapshot => (self.request.replay, self.snapshots.before_order) = (Replay::No, None),
             _ => {}
         }
         Ok(false)
+    }
+
+    /// Whether its next event is a snapshot for which none of a later cut will do.
+    fn may_refuse_snapshot(&self) -> bool {
+        matches!(self.start, Start::SnapshotAt(_)) && !self.is_within_event && self.holds_diffs()
+    }
+
+    /// Whether its client has asked for an order which may yet turn out to be of no use.
+    pub(super) fn may_refuse_order(&self) -> bool {
+        self.request.begin == WatchStart::Ordered && self.may_refuse_snapshot()
+    }
+
+    /// The snapshot cannot be had at its cut. A client that has a cursor goes on from there.
+    fn give_up_snapshot(&mut self, context: &mut Context) -> Result<(), Refusal> {
+        let why = "cannot be had at its cut, and a later one would get round `hold_above`";
+        match self.snapshots.before_order.take() {
+            Some((Start::Snapshot, _)) => {
+                Err(Refusal::new(ErrorCode::CursorGone, format!("the snapshot that is ordered {why}")))
+            }
+            Some((start, behind)) => {
+                self.unsubscribe(context.io, context.evaluators);
+                (self.start, self.behind) = (start, behind);
+                if self.after().is_some() {
+                    self.reader().recall_queries();
+                }
+                Ok(())
+            }
+            None if self.request.replay == Replay::Unfinished => Err(Refusal::new(
+                ErrorCode::CursorGone,
+                format!("the snapshot that follows this cursor {why}; resume with `after=acked&replay=true`"),
+            )),
+            None => Err(Refusal::new(
+                ErrorCode::Unavailable,
+                format!("the snapshot for a merged diff {why}; send the request again"),
+            )),
+        }
     }
 
     /// Whether its subscription has an order that it has yet to look at.
@@ -115,13 +148,16 @@ impl WatchState {
         match self.start {
             Start::Snapshot if !is_wanted => self.tip = self.tip.max(cut),
             Start::After(own) | Start::SnapshotAt(own) if own >= cut => {}
-            _ => self.begin_snapshot(if cut == floor { self.tip } else { cut }),
+            start => {
+                self.snapshots.before_order.get_or_insert_with(|| (start, self.behind.clone()));
+                self.begin_snapshot(if cut == floor { self.tip } else { cut });
+            }
         }
         Ok(None)
     }
 
     fn begin_snapshot(&mut self, cut: Cut) {
-        (self.start, self.stage, self.snapshots.replaces) = (Start::SnapshotAt(cut), Stage::Resolved, None);
+        (self.start, self.stage) = (Start::SnapshotAt(cut), Stage::Resolved);
         self.behind.iter_mut().for_each(|state| *state = BehindState::new(Default::default()));
         self.reader.iter_mut().for_each(|reader| reader.forget_queries());
     }

@@ -11,6 +11,7 @@ use std::{
 
 use cutwater_protocol::{
     Behind, Cut, QueryId,
+    log::subscriptions::Released,
     watch::{EndReason, PIECE_BYTES, PieceKind, Span, Subscription},
 };
 use cutwater_rows::Changes;
@@ -70,11 +71,14 @@ impl Watch {
         let is_next_span = span.first.is_some() && !any(&|query| cursor < query.since);
         // A history that is at its quota loses more diffs every second, so its start would be gone before the client got there.
         let is_at_quota = any(&|query| query.trimmed > floor) && !is_next_span;
-        // A diff that went beyond a released cut would be held again.
+        // A diff with other ends than a released one would be held again.
         let earliest = cursor.next().max(subscription.not_before).max(span.first.unwrap_or_default());
-        let released = span.released_from(earliest);
+        let released = Released::next_stop(&span.released, cursor, earliest);
         let released = released.map(|cut| span.until.map_or(cut, |until| cut.min(until.previous()).max(earliest)));
-        let exact = released.filter(|&cut| cut < first || is_at_quota);
+        let is_merged = |cut| {
+            span.released.iter().filter_map(|it| it.merged()).any(|diff| diff.through == cut && diff.after < first)
+        };
+        let exact = released.filter(|&cut| cut < first || is_at_quota || is_merged(cut));
 
         // What the history happens to have must not decide whether a cursor has expired.
         let is_trimmed = any(&|query| cursor < query.trimmed);

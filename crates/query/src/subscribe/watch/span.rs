@@ -7,7 +7,7 @@ use cutwater_protocol::{
     watch::{EndReason, Piece, PieceKind, Span, Start, Subscription},
 };
 
-use super::{Admission, Next, NextEvent, State, Watch};
+use super::{Admission, Next, NextEvent, State, Wanted, Watch};
 use crate::{
     schedule::Tenants,
     tenant::{Past, Query},
@@ -41,13 +41,19 @@ pub(super) fn end_at_failure(
     let (kept, mut is_cut_short) = (&queries[..queries.len() - span.added], false);
     for (index, query) in queries.iter().enumerate() {
         let Some(failure) = query.failure.clone().map(|reason| EndReason::Failed(index, reason)) else { continue };
-        // None of its answers is saved, so the client must be at a cut from which all diffs lead on, or before a released one.
-        let goes_on = |last: &Cut| {
-            matches!(subscription.start, Start::After(cursor) if cursor < *last
-                && span.first <= Some(*last)
-                && subscription.not_before <= cursor.next()
-                && (kept.iter().all(|query| query.since <= cursor)
-                    || span.released_from(cursor.next()).is_some()))
+        let goes_on = |&last: &Cut| {
+            span.first <= Some(last)
+                && match subscription.start {
+                    // None of its answers is saved, so the client must be at a cut from which all diffs lead on, or before a released one.
+                    Start::After(cursor) => {
+                        cursor < last
+                            && subscription.not_before <= cursor.next()
+                            && (kept.iter().all(|query| query.since <= cursor)
+                                || span.released.iter().any(|it| cursor < it.cuts().through))
+                    }
+                    Start::SnapshotAt(cut) => cut.max(subscription.not_before) <= last,
+                    _ => false,
+                }
         };
         let Some(last) = query.last_answered.filter(goes_on) else {
             return Err(failure);
@@ -69,10 +75,10 @@ impl Watch {
         Past { added: self.span.as_ref().map_or(0, |span| span.0.added), ..tenants.past(self.tenant, &self.queries) }
     }
 
-    /// How many rows an event may have. A merged diff that goes beyond a released one, at either end, has rows that nobody has released.
+    /// How many rows an event may have. One with other ends than a released diff has rows that nobody has released.
     pub(super) fn row_limit(&self, kind: PieceKind, diff: CutRange) -> Option<u64> {
         let Span { hold_above, released, until, .. } = &self.span.as_ref()?.0;
-        let is_released = released.iter().any(|range| range.contains(diff));
+        let is_released = released.iter().any(|released| released.covers(diff));
         hold_above.filter(|_| kind != PieceKind::Snapshot && !is_released && until.is_none_or(|it| diff.through < it))
     }
 
@@ -92,10 +98,20 @@ impl Watch {
         match self.state {
             State::Sending { cut, .. } if !is_within(cut) => return Ok(self.give_up_span().map(Next::Ended)),
             State::Following if !self.is_lost(tenants) => {}
+            // Its last event may have been recomputed, and so may the next, once its gateway has asked anew.
+            State::Following if self.start != Start::After(self.cut) && self.has_lost_diffs(tenants) => {
+                return Ok(Some(Next::Ended(EndReason::Stalled)));
+            }
             _ => return Ok(None),
         }
         let reached = tenants.cut_of(self.tenant, &self.queries);
-        match (self.next_event(tenants)?, until.map(Cut::previous)) {
+        let next = self.next_event(tenants)?;
+        if let Some(CutRange { after, through }) = next.and_then(|next| self.released_around(next.cut(), tenants)) {
+            self.cut = after;
+            self.want(PieceKind::Merged, Wanted { first: through, kept: self.queries.len(), ..Wanted::default() });
+            return Ok(None);
+        }
+        match (next, until.map(Cut::previous)) {
             (Some(NextEvent::Diff(cut)), _) if is_within(cut) => self.hold_if_large(cut, tenants).map(|()| None),
             (Some(NextEvent::Merged(cut) | NextEvent::Partial(cut)), _) if is_within(cut) => Ok(None),
             (_, Some(last)) if reached >= last => {
@@ -104,6 +120,15 @@ impl Watch {
             (_, Some(last)) if self.read_cut != Some(last) => Ok(Some(Next::AwaitCut(last))),
             _ => Ok(None),
         }
+    }
+
+    /// The released merged diff of which its next event, at a cut, would be only the first part.
+    fn released_around(&self, cut: Cut, tenants: &Tenants) -> Option<CutRange> {
+        let Span { released, until, .. } = &self.span.as_ref()?.0;
+        let is_next = |diff: &CutRange| (self.cut..cut).contains(&diff.after) && cut < diff.through;
+        let is_served = |cut| until.is_none_or(|until| cut < until) && !self.gaps(tenants).contains(cut);
+        let merged = released.iter().filter_map(|released| released.merged()).filter(is_next);
+        merged.filter(|diff| is_served(diff.after) && is_served(diff.through)).max_by_key(|diff| diff.through)
     }
 
     /// How it ends if its first event would come after a gap that outlasts its span.

@@ -140,7 +140,7 @@ pub(in crate::http::routes) async fn release_diff(
     if after >= Some(through) {
         return Err(Refusal::new(ErrorCode::BadBody, "`after` must be an earlier cursor than `cursor`").into());
     }
-    let release = Action::ReleaseDiff(subscriptions::Release { epoch: tip.epoch, after, through });
+    let release = Action::ReleaseOnly(subscriptions::Release { epoch: tip.epoch, after, through });
     app.role.execute(Request::ChangeSubscription(name, release)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
