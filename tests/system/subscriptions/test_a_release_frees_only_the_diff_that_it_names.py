@@ -67,7 +67,9 @@ def test_a_reader_that_waits_at_a_part_stays_held(trigger):
         if trigger:
             release(cluster, second[0])
         wait_for(lambda: deletes(first), 8)
-        assert not any(deletes(first)), f"ten inserts were released, and diffs came with these deletes: {deletes(first)}"
+        assert not any(deletes(first)), (
+            f"ten inserts were released, and diffs came with these deletes: {deletes(first)}"
+        )
 
 
 @pytest.mark.bug(1102)
