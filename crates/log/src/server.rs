@@ -361,6 +361,7 @@ impl LogServer {
         self.bytes_needed = reserve.total + self.replicas.iter().map(Replica::bytes_stored).sum::<u64>();
         let in_flight = self.replicas.iter().map(Replica::bytes_in_flight).sum::<usize>();
         self.disk.update(io.now(), io.disk().free_bytes()?, reserve, in_flight as u64);
+        self.replicas.iter_mut().for_each(|replica| replica.limit_row_reads(io, self.disk.is_low()));
         self.peers.broadcast(&Envelope::Usage(self.disk.space.usage()), false);
         Ok(())
     }
@@ -662,7 +663,7 @@ impl Role for LogServer {
         let known = self.cut_dispatcher.progress();
         let mut deadline = if is_adding { Instant::START } else { self.slow_peers.due() };
         if self.peers.is_confirmed() {
-            deadline = deadline.min(self.cut_dispatcher.poll(io, &mut self.replicas, &mut self.resting)?);
+            deadline = deadline.min(self.cut_dispatcher.poll(io, &mut self.replicas, &mut self.resting));
         }
         self.outlet.end_batch_at(self.cut_dispatcher.batch_end);
         let has_new_cut = self.cut_dispatcher.progress() != known;

@@ -240,8 +240,8 @@ impl Gateway {
             Request::Rows(source, rows) => {
                 shared.call(io, request_id, Purpose::Source, log::Request::Rows(source, rows))
             }
-            Request::LatestWrite { source, producer } => {
-                shared.call(io, request_id, Purpose::Source, log::Request::LatestWrite { source, producer });
+            Request::LatestWrite { source, tenant, producer } => {
+                shared.call(io, request_id, Purpose::Source, log::Request::LatestWrite { source, tenant, producer });
             }
             Request::Reach { source, mark, enough } => {
                 let latest = shared.cuts.follower.latest_vector().filter(|it| !is_outdated && it.mark(source) == mark);
@@ -255,6 +255,10 @@ impl Gateway {
             Request::Hold(source) => shared.call(io, request_id, Purpose::Source, log::Request::Hold(source)),
             Request::Fence(source, stamp) => {
                 shared.call(io, request_id, Purpose::Source, log::Request::Fence(source, stamp))
+            }
+            Request::NoteClock(issuer) => {
+                shared.replies.push((request_id, Reply::Done));
+                self.record_lead(io, issuer, None);
             }
             Request::Waiting => self.stoppage.ask(io, &shared.catalog.layout, request_id),
             Request::RequiredCatalog => {

@@ -65,6 +65,8 @@ pub enum Request {
     LatestWrite {
         /// The source.
         source: SourceId,
+        /// The tenant whose producer it is, unless it is the source's own.
+        tenant: Option<String>,
         /// The producer's name.
         producer: String,
     },
@@ -161,6 +163,8 @@ pub enum Request {
     CatalogVersion,
     /// Asks for the cluster's time: [`Reply::Time`].
     Time,
+    /// Tells it the time of an identity provider: [`Reply::Done`].
+    NoteClock(crate::Issuer),
     /// Replaces the catalog: [`Reply::Done`], or [`Reply::CatalogIsStale`] if another version has come first.
     SetCatalog(CatalogChange),
     /// Reads a log's state for a backup: [`Reply::Exported`].

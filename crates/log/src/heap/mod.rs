@@ -40,6 +40,7 @@ pub(crate) use self::{
     prefixes::ROWS_INDEXED_AT_ONCE,
     repair::{Fate, Hidden, Suspects},
     segment::{SavedSegment, Segment},
+    segments::LARGE_ROW_BYTES,
     selection::Selection,
 };
 use crate::storage::LogFiles;
@@ -65,6 +66,10 @@ pub(crate) struct TableId(usize);
 impl TableId {
     fn new(relation: usize, key: Key<'_>) -> TableId {
         TableId(2 * relation + usize::from(key.is_some()))
+    }
+
+    fn both(relation: usize) -> [TableId; 2] {
+        [TableId(2 * relation), TableId(2 * relation + 1)]
     }
 
     fn relation(self) -> usize {
@@ -204,7 +209,7 @@ impl Heap {
             let goes = if sign == Sign::Insert { old != row } else { key.is_none() || matches(old) };
             goes.then(|| {
                 changed(Sign::Delete, old);
-                (id.digest(old), record.len(), self.prefixes.as_ref().map_or(0, |prefixes| prefixes.hash(old)))
+                (id.digest(old), record.len(), self.prefixes.as_ref().map(|it| it.hashes(id, old)).unwrap_or_default())
             })
         })?;
         let Table { index, rows, .. } = table;
@@ -212,7 +217,7 @@ impl Heap {
             None => None,
             Some((_, None)) => return Ok(()),
             Some((old, Some((digest, bytes, leading)))) => {
-                self.prefixes.iter_mut().for_each(|prefixes| prefixes.remove(id, leading, old));
+                self.prefixes.iter_mut().for_each(|prefixes| prefixes.remove(id, &leading, old));
                 (self.digest, *rows) = (self.digest.wrapping_sub(digest), *rows - 1);
                 self.segments.remove(old, bytes);
                 Some(old)
@@ -376,6 +381,11 @@ impl Heap {
         self.segments.live_bytes
     }
 
+    /// A random number that only this replica knows.
+    pub(crate) fn nonce(&self) -> u64 {
+        self.segments.next_file
+    }
+
     pub(crate) fn digest(&self) -> u64 {
         self.digest
     }
@@ -404,8 +414,8 @@ impl Heap {
             let new = self.segments.append(table_id, row);
             table.index.replace(hash, old, new);
             if let Some(prefixes) = &mut self.prefixes {
-                prefixes.remove(table_id, prefixes.hash(row), old);
                 prefixes.insert(table_id, row, new);
+                prefixes.remove(table_id, &prefixes.hashes(table_id, row), old);
             }
             self.segments.remove(old, record.len());
         }

@@ -254,6 +254,11 @@ impl Replica {
             && self.group.members.other_than(me).iter().all(is_settled)
     }
 
+    /// Breaks off the reads of its rows that take too much room. This is due once a second.
+    pub(crate) fn limit_row_reads(&mut self, io: &mut dyn Io, is_disk_low: bool) {
+        self.row_reads.limit_pins(io, is_disk_low);
+    }
+
     /// What its server reports of it, if it leads a source.
     pub(crate) fn report(&self) -> Option<(SourceId, SourceReport)> {
         let (Publisher::Source(source), Some(_)) = (self.log, self.serving_term()) else { return None };
@@ -649,9 +654,9 @@ impl Replica {
                 (Request::Read { from, limit, bytes, .. }, Some(StateMachine::Source(source))) => {
                     self.positions.read((self.group.store(), source, self.boundaries.as_ref()), from, limit, bytes)?
                 }
-                (Request::LatestWrite { producer, .. }, Some(StateMachine::Source(source))) => {
-                    Reply::LatestWrite(source.latest_write(&producer))
-                }
+                (Request::LatestWrite { tenant, producer, .. }, Some(StateMachine::Source(source))) => source
+                    .latest_write(tenant.as_deref(), &producer)
+                    .map_or_else(Reply::ProducerRefused, Reply::LatestWrite),
                 (Request::Reach { mark, .. }, Some(StateMachine::Source(source))) => {
                     Reply::Reach(source.reach(mark, self.head().position))
                 }

@@ -95,11 +95,16 @@ impl Saved {
 }
 
 impl Query {
-    /// Whether an earlier release gave it other answers in a network, because of a use of a `range` that a plan `has`.
+    /// Whether an earlier release gave it other answers in a network, because of a form that a plan `has`.
     pub(crate) fn is_reinterpreted(&self, network: &Network, has: fn(&Plan) -> bool) -> bool {
         self.text
             .as_ref()
-            .is_some_and(|text| network.depends_on_range(&text.rules.join(), text.compiler.is_operator, has))
+            .is_some_and(|text| network.depends_on_form(&text.rules.join(), text.compiler.is_operator, has))
+    }
+
+    /// The evaluator has [started late](crate::shortage). The answers from this cut on are to be had as if their diffs had been trimmed.
+    pub(crate) fn pass_over(&mut self, first_cut: Cut) {
+        (self.first_cut, self.trimmed) = (first_cut, self.since);
     }
 
     /// The acknowledged cuts whose answers have not been saved.

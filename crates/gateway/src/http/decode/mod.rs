@@ -22,7 +22,6 @@ use serde::{
     Deserialize, Deserializer,
     de::{DeserializeSeed, Error, IgnoredAny, MapAccess, SeqAccess, Unexpected, Visitor},
 };
-use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 
 use self::scopes::Clears;
@@ -75,7 +74,7 @@ pub(crate) fn parse(
     let refuse = |error: &dyn fmt::Display| Refusal::new(ErrorCode::BadBody, error.to_string());
     let mut json = serde_json::Deserializer::from_str(std::str::from_utf8(body).map_err(|error| refuse(&error))?);
     let mut output = Output { source, batch: BatchBuilder::default(), row: Vec::new(), scope_bytes: 0 };
-    output.batch.catalog = stamp;
+    (output.batch.catalog, output.batch.is_owned) = (stamp, true);
     let write = Seed(Body { network, body_kind, output }).deserialize(&mut json);
     let write = write.and_then(|write| json.end().map(|()| write)).map_err(|error| refuse(&error))?;
     if body.len() > network.limits.row_bytes {
@@ -492,7 +491,7 @@ impl<'de> DeserializeSeed<'de> for Cell<'_> {
         if !self.0.json_columns.contains(&self.1) {
             return value.deserialize_any(self);
         }
-        let text = <&RawValue>::deserialize(value)?.get();
+        let text = cutwater_api::RawJson::deserialize(value)?.get();
         if self.3 && text == "null" {
             return self.visit_unit();
         }

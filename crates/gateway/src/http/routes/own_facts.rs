@@ -3,17 +3,19 @@
 //! The network's check has made sure that each relation has the tenant first, and in its key. So a row's first value says whose row it
 //! changes. The log checks none of this, and takes a write only by a catalog under which the source is still open to tenants.
 
+use std::time::UNIX_EPOCH;
+
 use cutwater_api::{ErrorCode, Subject};
 use cutwater_protocol::log::{
     Scope,
-    batch::{Batch, ByTenant},
+    batch::{Arrival, Batch, ByTenant},
 };
 use cutwater_rows::Row;
 use cutwater_topology::{Network, SourceId};
 
 use crate::Refusal;
 
-/// A source finds rows by so many leading columns. By more, it would read rows that it does not clear, at no cost to the tenant.
+/// By more leading columns, a source would index a tenant's rows again, at no cost to the tenant.
 const INDEXED_COLUMNS: usize = 3;
 /// A batch is applied at once, so these bound how long others wait for one. A client sends one that is refused in smaller batches.
 const BATCH_CLEARS: usize = 256;
@@ -81,7 +83,9 @@ pub(super) fn own_batch(network: &Network, source: SourceId, tenant: &str, batch
         return Err(forbidden("a tenant may write only the rows that have its own name in their first column"));
     }
     let by_tenant = ByTenant { name: tenant.to_owned(), facts: network.quotas.of(tenant).facts };
-    Ok(batch.by_tenant(by_tenant, |producer| producer_of(&Subject::Tenant(tenant.into()), producer)))
+    let time = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let arrival = Arrival { time, salt: getrandom::u64().expect("the system gives random numbers") };
+    Ok(batch.by_tenant(by_tenant, Some(arrival), |producer| producer_of(&Subject::Tenant(tenant.into()), producer)))
 }
 
 /// How many requests a tenant's batch counts as, beyond its bytes.
