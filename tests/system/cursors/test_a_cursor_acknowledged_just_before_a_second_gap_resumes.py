@@ -1,7 +1,8 @@
 """An acknowledged cursor resumes, also if a tenant is behind there and it is the last cut before another gap.
 
-The operator reads with `partial=ok`, and has a small quota `history`. One tenant is set aside, and then a query fails. The reader acknowledges
-its last event, so that cut has two saved answers of different sizes. It resumes once both causes are gone. The control acknowledges an earlier event.
+The operator reads with `partial=ok`, and has a small quota `history`. One tenant is set aside, and then a query fails.
+The reader acknowledges its last event, so that cut has two saved answers of different sizes. It resumes once both
+causes are gone. The control acknowledges an earlier event.
 """
 
 import itertools

@@ -1,7 +1,7 @@
 """A release lets the diff go that was shown, and no other: neither a part of a merged one, nor a sum that includes it.
 
-A producer clears 1,000 rows by mistake and writes them again, with ten more. The merged diff of those ten is released. Another reader waits at
-the mistake, or else the evaluators have been rebuilt, and have the single diffs again.
+A producer clears 1,000 rows by mistake and writes them again, with ten more. The merged diff of those ten is released.
+Another reader waits at the mistake, or else the evaluators have been rebuilt, and have the single diffs again.
 """
 
 import shutil
@@ -99,7 +99,7 @@ def test_a_reader_gets_the_merged_diff_though_its_parts_are_there_again(trigger)
 @pytest.mark.bug(1102)
 @pytest.mark.parametrize("small", [1, 4])
 def test_the_diffs_before_a_released_one_are_judged_apart_from_it(small):
-    """A reader has had some diffs of three rows, and has acknowledged none. When it resumes, the quota has taken them."""
+    """A reader has had some small diffs, and acknowledged none. When it resumes, the quota has taken them."""
     with Cluster({"s.dl": ".decl e(n: number)", "network.toml": NETWORK % "1GiB"}, "--replicas", 1) as cluster:
         begin(cluster)
         first = read(cluster)

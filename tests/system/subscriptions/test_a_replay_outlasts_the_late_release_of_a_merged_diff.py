@@ -1,7 +1,7 @@
 """A reader that resumes from `acked` goes on when its held diff is released, however late that is.
 
-It is away for longer than the retention, while ten small changes come. Their merged diff is held, and released two retentions later, or in the
-control at once.
+It is away for longer than the retention, while ten small changes come. Their merged diff is held, and released two
+retentions later, or in the control at once.
 """
 
 import time

@@ -1,7 +1,7 @@
-"""A reader with `hold_above` resumes from `acked`, though a merged diff and then a revision that breaks one of its queries have come since.
+"""With `hold_above`, a replay passes a merged diff, though a revision has since broken one of its queries.
 
-One query overflows for a moment, which makes the merged diff. The revision removes the view of the other, which is then replaced. In the control
-the view stays.
+One query overflows for a moment, which makes the merged diff. The revision removes the view of the other, which is then
+replaced. In the control the view stays.
 """
 
 import cutwater

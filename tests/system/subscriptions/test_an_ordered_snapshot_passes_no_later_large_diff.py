@@ -1,7 +1,7 @@
 """With `hold_above`, an ordered snapshot is of the order's own cut, or does not come at all.
 
-A snapshot is ordered, and a producer then clears 1,000 rows by mistake. A revision breaks the subscription's other query, which is replaced. Or
-else the subscription waits for that query when the order comes.
+A snapshot is ordered, and a producer then clears 1,000 rows by mistake. A revision breaks the subscription's other
+query, which is replaced. Or else the subscription waits for that query when the order comes.
 """
 
 import pytest
