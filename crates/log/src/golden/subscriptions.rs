@@ -106,6 +106,7 @@ pub(super) fn commands(format: u32) -> Vec<Command> {
         commands.push(Command::Lead { tenant: "acme".into(), epoch: EPOCH, lead });
         commands.push(Command::Claim { tenant: "acme".into(), epoch: EPOCH, cut: Cut(9450) });
         commands.push(on("kept", Action::BeginSeries(26)));
+        commands.push(on("kept", Action::ReleaseOnly(Release { epoch: EPOCH, after: None, through: Cut(9101) })));
     }
     commands
 }
