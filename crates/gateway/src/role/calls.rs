@@ -114,6 +114,15 @@ pub(super) fn refusal(purpose: Purpose, reply: log::Reply) -> Refusal {
             ErrorCode::SourceChanged,
             format!("the source is not as it was at the position in `if_positions`; it is at {} now", position.0),
         ),
+        log::Reply::BeingReplaced(holder) => Refusal::new(
+            ErrorCode::SourceChanged,
+            holder.map_or("the source is replacing some of these rows itself; try again when it has finished".into(), |holder| {
+                format!(
+                    "some of these rows are being replaced by the producer `{holder}`. Wait for that command to end, \
+                     or if it was broken off, run it again for the relations in that name"
+                )
+            }),
+        ),
         log::Reply::Stale => Refusal::new(
             ErrorCode::VersionConflict,
             "another request for this name has been answered since its version was read",

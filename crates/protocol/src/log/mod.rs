@@ -341,6 +341,8 @@ pub enum Reply {
     Claimed(Cut),
     /// Nothing was written, for the sake of a tenant's producer.
     ProducerRefused(ProducerRefusal),
+    /// Nothing was written: it clears rows that an open replacement has cleared. Only the source is told which.
+    BeingReplaced(Option<String>),
 }
 
 /// The first bytes of an answer.

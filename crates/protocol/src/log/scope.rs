@@ -21,6 +21,12 @@ impl Scope {
         row.as_bytes().starts_with(&self.prefix)
     }
 
+    /// Whether a row can be in both.
+    pub fn overlaps(&self, other: &Scope) -> bool {
+        self.relation == other.relation
+            && (self.prefix.starts_with(&other.prefix) || other.prefix.starts_with(&self.prefix))
+    }
+
     /// Whether it is all of its relation.
     pub fn is_whole(&self) -> bool {
         self.prefix.is_empty()
