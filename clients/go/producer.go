@@ -163,6 +163,20 @@ func (p *Producer) lock(settles bool) (err error) {
 
 func (p *Producer) settle(ctx context.Context) (Position, error) {
 	err := p.deliver(ctx, p.pending)
+	for p.pending.inDoubt && isOfToken(err) {
+		if Code(err) == "token_expired" && p.client.config.TokenFunc == nil {
+			err = p.inDoubt(err)
+			break
+		}
+		if onRetry := p.client.config.OnRetry; onRetry != nil {
+			onRetry(err)
+		}
+		if pause(ctx); ctx.Err() != nil {
+			err = errors.Join(unsettled(err), ctx.Err())
+			break
+		}
+		err = p.deliver(ctx, p.pending)
+	}
 	if !errors.Is(err, ErrUnavailable) {
 		p.pending = nil
 	}
@@ -193,11 +207,8 @@ func (p *Producer) deliver(ctx context.Context, w *write) error {
 			p.name, p.latest.Seq = temporaryName(), 0
 			err = p.post(ctx, w)
 		}
-		if err == nil || !w.inDoubt {
+		if !w.inDoubt || !isVerdict(err) {
 			return err
-		}
-		if !isVerdict(err) {
-			return unsettled(err)
 		}
 		w.refusal = err
 	}
@@ -216,7 +227,7 @@ func (p *Producer) fence(ctx context.Context, w *write) error {
 	}
 	switch {
 	case err != nil && !isVerdict(err):
-		return unsettled(err)
+		return err
 	case err == nil && latest.Seq <= p.latest.Seq:
 		// It is fenced, or its predecessor is undone.
 		return w.refusal
@@ -224,14 +235,24 @@ func (p *Producer) fence(ctx context.Context, w *write) error {
 		p.latest = &latest
 		return nil
 	}
+	return p.inDoubt(w.refusal)
+}
+
+// inDoubt gives up a write whose retry has had this refusal.
+func (p *Producer) inDoubt(refusal error) error {
 	advice := fmt.Sprintf("in the log of `%s`, look for the producer `%s` with `seq` %d", p.source, p.name, p.latest.Seq+1)
-	return fmt.Errorf("%w, and its retry was refused (%v); %s", ErrInDoubt, w.refusal, advice)
+	return fmt.Errorf("%w, and its retry was refused (%v); %s", ErrInDoubt, refusal, advice)
 }
 
 // isVerdict says whether an error is a refusal that neither time nor another token would change.
 func isVerdict(err error) bool {
 	var refusal *Refusal
 	return errors.As(err, &refusal) && refusal.Status != http.StatusUnauthorized
+}
+
+// isOfToken says whether a delivery has failed for want of a token or of trust, which says nothing of its write.
+func isOfToken(err error) bool {
+	return err != nil && !isVerdict(err) && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrInDoubt)
 }
 
 func unsettled(err error) error {

@@ -4,7 +4,7 @@ import json
 from contextlib import closing
 
 import pytest
-from harness import eventually
+from harness import eventually, node
 from harness.drivers import Failed
 from harness.faulty_proxy import FaultyProxy, answer, drop, forward, mute, refuse, shorten
 from harness.steps import run
@@ -56,6 +56,49 @@ def test_the_refusal_of_a_retry_is_not_the_outcome_until_the_first_attempt_is_fe
     with pytest.raises(Failed, match="^InDoubt"):
         writer.write(**row(4))
     assert logged(cluster) == [1, None, 3, 4]
+
+
+@pytest.mark.bug(1210)
+def test_the_fence_of_a_last_part_leaves_its_transaction_open(cluster, proxy, start, language):
+    proxy.next[WRITES] = [forward, drop, NO_RELATION]
+    if language == "typescript":
+        # It sends no parts, but may end what another has begun.
+        cluster.write("s", producer="parts", seq=1, continued=True, **row(1))
+        proxy.next[WRITES].pop(0)
+        script = """const client = new cutwater.Client(...process.argv.slice(2));
+            const ending = client.producer("s", { name: "parts", seq: 1 }).write({ insert: { e: [[2]] } });
+            console.log(JSON.stringify(await ending.catch((error) => error.code)));
+            await client.close();"""
+        assert node(script, proxy.url, cluster.token("source:s")) == "bad_body"
+    else:
+        writer = start("source:s")
+        writer.write(**row(1), continued=True)
+        with pytest.raises(Failed, match="^bad_body"):
+            writer.write(**row(2))
+    name = json.loads(proxy.seen(WRITES)[-1].body)["producer"]
+    assert logged(cluster) == [1, None]
+    assert cluster.ok("source:s", "GET", f"/v1/sources/s/producers/{name}").get("continued")
+
+
+@pytest.mark.bug(1118)
+@pytest.mark.parametrize("language", ["go"], indirect=True)
+def test_a_write_in_doubt_ends_when_its_fixed_token_has_expired(proxy, start):
+    proxy.next[WRITES], proxy.otherwise[WRITES] = [drop], refuse(401, "token_expired")
+    with pytest.raises(Failed, match="^InDoubt: .*token_expired"):
+        start("source:s").write(**row(1))
+
+
+@pytest.mark.bug(1118)
+@pytest.mark.parametrize("language", ["go"], indirect=True)
+@pytest.mark.parametrize("before", [[mute], [drop, NO_RELATION]], ids=["retry", "fence"])
+def test_a_write_in_doubt_waits_for_a_token_that_is_taken(cluster, proxy, start, before):
+    proxy.next[WRITES] = [*before, *[refuse(401, "bad_token")] * 3]
+    if NO_RELATION in before:
+        with pytest.raises(Failed, match="^bad_body"):
+            start("source:s").write(**row(1))
+    else:
+        assert start("source:s").write(**row(1)) == 1
+    assert logged(cluster) == [None if NO_RELATION in before else 1]
 
 
 def test_after_a_write_without_an_outcome_nothing_is_written_until_its_caller_has_that(cluster, proxy, start):

@@ -137,10 +137,9 @@ export class Delivery {
       // Ever smaller batches write all that precedes the bad one, and single it out.
       this.#transactions = batch.slice(0, batch.length >> 1);
     } else if (latest) {
-      this.#fence = [
-        { ...encode({}, this.#gateways.sightings), checkpoint: JSON.stringify(latest.checkpoint) },
-        answer,
-      ];
+      // It leaves the producer as it is, or it would publish half of an open transaction.
+      const [empty, checkpoint] = [encode({}, this.#gateways.sightings), JSON.stringify(latest.checkpoint)];
+      this.#fence = [{ ...empty, checkpoint, continued: latest.continued }, answer];
     } else {
       return batch.map(() => answer);
     }
@@ -229,7 +228,8 @@ export class Delivery {
     const pipeline = this.#isPipelined && !this.#fence ? { id: this.#writer.pipeline, unanswered } : undefined;
     // After a change of name, only this shows a restore.
     const previous = (!(this.#writer.isOnlyWriter && this.#writer.written > 0) && this.#writer.history) || undefined;
-    const members = { producer: name, seq: this.#seq, instance, consecutive, pipeline, previous };
+    const { continued } = last;
+    const members = { producer: name, seq: this.#seq, instance, consecutive, pipeline, previous, continued };
     const key = JSON.stringify(members).slice(1, -1);
     const header = `${key},${first.follows},"checkpoint":${last.checkpoint}`;
     const [endpoint, changes] =

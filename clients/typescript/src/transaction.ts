@@ -47,6 +47,8 @@ export interface Encoded {
   /** Whether it has `ifPositions`, and so shares no batch. */
   readonly isConditional: boolean;
   readonly checkpoint: string;
+  /** Only a fence has it. */
+  readonly continued?: true | undefined;
 }
 
 export function encode(transaction: Transaction, sightings: Sightings): Encoded {
