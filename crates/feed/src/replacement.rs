@@ -9,7 +9,8 @@
 //! never holds the source. The parts of one that was broken off stay hidden until it has been run again.
 //!
 //! One of only some rows has those in its producer's name. If it fits a single write it takes no claim, so that any number of accounts
-//! are replaced side by side. It only stands back from a lock on rows that may be its own.
+//! are replaced side by side. The source's log refuses that write if an open replacement has cleared any of its rows, and knows
+//! a replacement by the `replace:` in its name. That also binds a tenant, which sees no claim of the source's, and may write no parts.
 
 use std::collections::BTreeSet;
 
@@ -31,7 +32,6 @@ const NAMES_BYTES: usize = 240;
 /// The same if it also has some values, and the most that it has of the first of those.
 const SCOPED_NAMES_BYTES: usize = 100;
 const VALUE_BYTES: usize = 100;
-const WHERE: &str = " where ";
 
 /// A sink whose open transaction has emptied these relations, or their rows that have some `leading` values. The new rows
 /// [come to](crate::bytes_of) so many `bytes`, and a write is closed at `write_bytes`. It needs a `second` client, as the sink takes the first.
@@ -44,17 +44,12 @@ pub fn begin_replacement(
 ) -> Result<Sink> {
     let names = BTreeSet::from_iter(relations.iter().map(|relation| &*relation.name));
     let (producer, producers) = (producer_for(&names, leading), Producers { client: second, source });
-    let is_in_parts = bytes >= write_bytes as u64;
-    let take = |relation| match leading.is_empty() || is_in_parts {
-        true => producers.claim(relation, &producer),
-        false => producers.stand_back(relation, &producer),
-    };
     // One that will hold the source anyway does so at once, or smaller ones could fence it time and again.
-    if is_in_parts && let state @ ProducerState { continued: false, .. } = producers.state(&producer)? {
-        producers.swap(&producer, &state, Some(CLAIMING), true)?;
-    }
-    let mut sink = Sink::open(client, source, &producer)?.with_write_bytes(write_bytes);
-    if let Err(error) = names.iter().try_for_each(|&relation| take(relation)) {
+    let is_in_parts = bytes >= write_bytes as u64 && producers.hold(&producer)?;
+    let mut sink = Sink::open(client, source, &producer)?.with_writes(write_bytes, is_in_parts);
+    if (leading.is_empty() || is_in_parts)
+        && let Err(error) = names.iter().try_for_each(|relation| producers.claim(relation, &producer))
+    {
         if sink.checkpoint() == Some(CLAIMING) {
             sink.commit(None)?;
             sink.flush()?;
@@ -108,28 +103,14 @@ fn producer_for(relations: &BTreeSet<&str>, leading: &[(String, Value)]) -> Stri
     let rest =
         if rest.is_empty() { String::new() } else { format!("\t{}", checksum(&exact_json::to_string(&json!(rest)))) };
     format!(
-        "replace:{}{WHERE}{}{rest}",
+        "replace:{} where {}{rest}",
         at_most(SCOPED_NAMES_BYTES, names),
         at_most(VALUE_BYTES, exact_json::to_string(first))
     )
 }
 
-/// The first of the values in such a name.
-fn account_of(producer: &str) -> Option<&str> {
-    producer.split_once(WHERE)?.1.split('\t').next()
-}
-
 fn claim_of(relation: &str) -> String {
     format!("replacing:{relation:.NAMES_BYTES$}")
-}
-
-fn check_is_no_lock(relation: &str, other: &str, theirs: &ProducerState) -> Result<()> {
-    ensure!(
-        !theirs.continued,
-        "`{relation}` is being replaced by the producer `{other}`, so this changes nothing. Wait for that \
-         command to end, or if it was broken off, run it again for the relations in that name"
-    );
-    Ok(())
 }
 
 /// A source's producers, as registers.
@@ -139,11 +120,13 @@ struct Producers<'a> {
 }
 
 impl Producers<'_> {
-    fn stand_back(&self, relation: &str, producer: &str) -> Result<()> {
-        let may_overlap =
-            |other: &String| other != producer && account_of(other).is_none_or(|it| Some(it) == account_of(producer));
-        let other = self.state(&claim_of(relation))?.checkpoint.filter(may_overlap);
-        other.map_or(Ok(()), |other| check_is_no_lock(relation, &other, &self.state(&other)?))
+    /// Opens a producer's transaction, unless it has one, and says whether it may. A tenant may not.
+    fn hold(&self, producer: &str) -> Result<bool, Error> {
+        let state = self.state(producer)?;
+        match (!state.continued).then(|| self.swap(producer, &state, Some(CLAIMING), true)).transpose() {
+            Err(Error::Refused(why)) if why.code == ErrorCode::Forbidden => Ok(false),
+            outcome => outcome.map(|_| true),
+        }
     }
 
     fn claim(&self, relation: &str, producer: &str) -> Result<()> {
@@ -152,7 +135,11 @@ impl Producers<'_> {
             let state = self.state(&claim)?;
             if let Some(other) = state.checkpoint.as_deref().filter(|other| *other != producer) {
                 let theirs = self.state(other)?;
-                check_is_no_lock(relation, other, &theirs)?;
+                ensure!(
+                    !theirs.continued,
+                    "`{relation}` is being replaced by the producer `{other}`, so this changes nothing. Wait for that \
+                     command to end, or if it was broken off, run it again for the relations in that name"
+                );
                 // It may be about to send its rows.
                 if !self.swap(other, &theirs, None, false)? {
                     continue;

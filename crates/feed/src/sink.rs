@@ -82,6 +82,7 @@ pub struct Sink {
     is_held: bool,
     /// The size at which a write is closed.
     write_bytes: usize,
+    has_parts: bool,
     shared: Arc<Shared>,
     /// `None` only once it has been joined.
     writer: Option<JoinHandle<Client>>,
@@ -189,6 +190,7 @@ impl Sink {
             checkpoint,
             is_held: continued,
             write_bytes: WRITE_BYTES,
+            has_parts: true,
             shared,
             writer,
         }
@@ -211,9 +213,15 @@ impl Sink {
     }
 
     /// Closes each write at a smaller size than [`WRITE_BYTES`], for a proxy that takes no such bodies.
-    pub fn with_write_bytes(mut self, bytes: usize) -> Sink {
-        self.write_bytes = bytes.min(WRITE_BYTES);
+    /// Unless it `has_parts`, a transaction goes in one write whatever its size, as a tenant's must.
+    pub fn with_writes(mut self, bytes: usize, has_parts: bool) -> Sink {
+        (self.write_bytes, self.has_parts) = (bytes.min(WRITE_BYTES), has_parts);
         self
+    }
+
+    /// Whether a transaction that outgrows one write goes in parts.
+    pub fn has_parts(&self) -> bool {
+        self.has_parts
     }
 
     /// Has `guard` called before a write leaves, and now and then while there is none or the caller waits. An error stops the sink.
@@ -315,7 +323,7 @@ impl Sink {
     }
 
     fn send_part_if_full(&mut self) -> Result<(), SinkError> {
-        if self.open.bytes() < self.write_bytes { Ok(()) } else { self.send(true, false) }
+        if self.has_parts && self.open.bytes() >= self.write_bytes { self.send(true, false) } else { Ok(()) }
     }
 
     fn send(&mut self, continued: bool, may_be_several: bool) -> Result<(), SinkError> {

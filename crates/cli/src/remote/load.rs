@@ -96,12 +96,13 @@ impl Load {
             let sink = match self.replace {
                 true => begin_replacement(connect()?, &client, source, replaced, (bytes, write_bytes)),
                 false => Sink::open(connect()?, source, &temporary_name("load", getrandom::u64()?))
-                    .map(|sink| sink.with_write_bytes(write_bytes))
+                    .map(|sink| sink.with_writes(write_bytes, false))
                     .map_err(Into::into),
             };
-            let is_in_parts = self.replace && bytes >= write_bytes as u64;
+            let is_indivisible =
+                self.replace && bytes >= write_bytes as u64 && sink.as_ref().is_ok_and(|it| !it.has_parts());
             let advice = "some of the rows may be written; it is safe to run the command again";
-            let error = match sink.and_then(|mut sink| self.write(&inputs, &mut sink, is_in_parts).context(advice)) {
+            let error = match sink.and_then(|mut sink| self.write(&inputs, &mut sink).context(advice)) {
                 Ok(position) => return Ok(position),
                 Err(error) => error,
             };
@@ -109,6 +110,11 @@ impl Load {
             let holder = if self.replace { abandon_replacement(&client, source, replaced) } else { Ok(None) };
             // A proxy may take far smaller bodies than a gateway does.
             if matches!(refusal, Error::Refused(why) if why.status == 413) && write_bytes > 1 {
+                if is_indivisible {
+                    bail!(
+                        "a tenant's replacement must fit one write, so divide it by a further column of --where: {refusal}"
+                    );
+                }
                 write_bytes = (bytes.min(write_bytes as u64) as usize / 4).max(1);
                 tell!("warning: {refusal}; beginning again with writes of {write_bytes} bytes");
                 continue;
@@ -234,11 +240,11 @@ impl Load {
         Ok((bytes, longest))
     }
 
-    fn write(&self, inputs: &[Input], sink: &mut Sink, is_in_parts: bool) -> Result<u64> {
+    fn write(&self, inputs: &[Input], sink: &mut Sink) -> Result<u64> {
         let bar = progress(inputs, "writing")?;
         // No part can be taken back. So a row that is too long for a proxy is to be refused with the first, and comes again in its turn.
         let longest = inputs.iter().filter_map(|input| Some((input.longest.as_ref()?, &input.relation)));
-        if let Some(((_, row), relation)) = longest.max_by_key(|((size, _), _)| size).filter(|_| is_in_parts) {
+        if let Some(((_, row), relation)) = longest.max_by_key(|((size, _), _)| size).filter(|_| sink.has_parts()) {
             sink.insert(relation, row.clone())?;
         }
         for input in inputs {

@@ -152,7 +152,7 @@ impl Writer {
         }
         let written = written.map_or_else(|| retry(|| self.attempt(write)), |it| Ok(Some(it)));
         let written = written.map_err(|error| match error {
-            Error::Refused(why) if why.code == ErrorCode::SourceChanged => SinkError::BecameAlone,
+            Error::Refused(why) if why.code == ErrorCode::SourceChanged && write.is_netted => SinkError::BecameAlone,
             other => other.into(),
         })?;
         if let Some(Written { position, history, alone, expect_every_ms }) = written {

@@ -11,6 +11,7 @@ mod pipelines;
 pub(crate) mod positional;
 mod producers;
 mod relations;
+mod replacements;
 mod rooms;
 pub(crate) mod slices;
 mod source;

@@ -33,6 +33,7 @@ use super::{
     pipelines::Pipelines,
     producers::{Checkpoints, Producers, TenantProducers},
     relations,
+    replacements::Replacements,
     rooms::Rooms,
     tenants::Facts,
 };
@@ -88,6 +89,7 @@ pub(crate) struct Holders {
     pub(crate) bytes_behind: u64,
     /// How many rows each relation had then, which readers still see.
     pub(crate) rows_before: Arc<BTreeMap<usize, u64>>,
+    pub(crate) replacements: Replacements,
 }
 
 impl Holders {
@@ -170,6 +172,7 @@ impl Source {
         }
         if let Some(key) = batch.header.idempotency_key.as_ref().filter(|_| batch.may_hold()) {
             self.holders.on_write(&key.producer, batch.header.continued);
+            self.holders.replacements.on_write(&batch);
             if batch.header.continued && !was_held {
                 self.holders.rows_before = Arc::new(self.rows_by_relation());
             }
@@ -186,6 +189,11 @@ impl Source {
         let as_it_is = Position(head.position.0 - self.unchanged)..=head.position;
         if batch.if_position.is_some_and(|position| !as_it_is.contains(&position)) {
             return Ok(Some(Reply::Changed(head.position)));
+        }
+        // Entries before format 13 keep their effect.
+        let heeds_locks = batch.is_owned || self.owned_from.is_some();
+        if heeds_locks && let Some(holder) = self.holders.replacements.in_the_way_of(batch) {
+            return Ok(Some(Reply::BeingReplaced(batch.tenant.is_none().then(|| holder.to_owned()))));
         }
         let Some(tenant) = &batch.tenant else { return Ok(None) };
         let exceeded = QuotaExceeded { quota: Quota::Facts, limit: tenant.facts };
