@@ -29,7 +29,8 @@ const (
 // SubscribeOptions say how to read a subscription.
 type SubscribeOptions struct {
 	// After is the cursor that you have stored with its event's effect, or else Acked. Without it, or while nothing has
-	// been acknowledged, a snapshot comes first.
+	// been acknowledged, a snapshot comes first. A cursor is acknowledged. Another instance may have gone beyond it, so
+	// act on an event only if the stored cursor is still the one before.
 	After string
 	// With a Lease, it waits until no other reader has one. If it loses that, it is refused with "lease_conflict".
 	Lease time.Duration
