@@ -23,6 +23,9 @@ import (
 // snapshot comes in place of a merged diff.
 const Acked = "acked"
 
+// ordered, as After, stands for the snapshot that is ordered.
+const ordered = "resnapshot"
+
 const (
 	// A live stream carries something at least every 5 s.
 	silenceTimeout = 7 * time.Second
@@ -184,6 +187,10 @@ func (w *watch) follow(ctx context.Context, start url.Values) error {
 		stream, err := w.open(ctx, resumes)
 		if err != nil {
 			return err
+		}
+		// Whoever stored the cursor may have died before it acknowledged that, and the next event may be held for long.
+		if after := w.start.Get("after"); !resumes && after != "" && after != Acked && after != ordered {
+			w.acknowledger.onApplied(after, after)
 		}
 		opened := time.Now()
 		if err := w.read(ctx, stream); err != nil {

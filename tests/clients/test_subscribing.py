@@ -118,6 +118,35 @@ def test_after_a_long_absence_only_a_reader_with_its_own_cursor_gets_the_merged_
         assert (diff["event"], diff["changes"]) == ("diff", inserted(5))
 
 
+@pytest.mark.bug(1082)
+@pytest.mark.parametrize("flags", [("--retention", "10s")], ids=["10s"])
+@pytest.mark.parametrize("lease", [None, 60])
+def test_a_reader_with_its_own_cursor_outlasts_a_long_hold(cluster, start, lease):
+    """The cursor was stored and never acknowledged. The reader waits at a held diff, and reconnects after the retention."""
+    cluster.ok(T, "PUT", S, {"queries": ["all"], "hold_above": 2})
+    looker = start().subscribe(only_looks=True)
+    cluster.ok(T, "POST", f"{S}/acks", {"cursor": looker.next()["cursor"]})
+    acked = cluster.ok(T, "GET", S)["acked"]
+    insert(cluster, 1)
+    stored = looker.next_change()
+    insert(cluster, 2, 3, 4)
+    looker.do("leave")
+    await_hold(looker.subscribe(after=stored["cursor"], only_looks=True))
+    assert cluster.ok(T, "GET", S)["acked"] == acked
+
+    reader = start(urls=cluster.urls()).subscribe(after=stored["cursor"], lease=lease)
+    await_hold(reader)
+    await_floor(cluster)
+    await_floor(cluster)
+    assert cluster.ok(T, "GET", S)["unchanged_since"] == stored["cursor"]
+    reader.notes["waiting"].clear()
+    for gateway in cluster.nodes("gateway"):
+        cluster.signal(gateway["name"])
+    cluster.ok(T, "POST", f"{S}/release", {"cursor": await_hold(reader)["cursor"]})
+    diff = reader.next_change()
+    assert (diff["event"], diff["changes"]) == ("diff", inserted(2, 3, 4))
+
+
 def test_an_acknowledgement_that_is_lost_is_made_again(cluster, proxy, start):
     proxy.next["/acks"] = [drop, answer(503), answer(403)]
     reader = start().subscribe()

@@ -17,6 +17,8 @@ export class Acknowledger {
   number: number | undefined;
   /** The cursors of the latest event that has been applied. */
   applied: { cursor: string; unchanged_since?: string | undefined } | undefined;
+  /** The cursor that the reader began after. Whoever stored it may have died before it acknowledged that. */
+  given: typeof this.applied;
   #sent: typeof this.applied;
   #renewed = performance.now();
   #running: Promise<void> | undefined;
@@ -56,6 +58,7 @@ export class Acknowledger {
 
   onOpened(response: Response, asked: number): void {
     [this.number, this.#renewed] = [Number(response.headers.get("cutwater-lease")) || undefined, asked];
+    this.applied ??= this.given;
   }
 
   /** After a pause, the events that have been waiting may have gone to another reader. */

@@ -35,6 +35,8 @@ export interface ClientOptions {
 }
 
 const PARTIAL = { partial: "ok" };
+/** As `after`, this stands for the snapshot that is ordered. */
+const ORDERED = "resnapshot";
 
 export interface CallOptions {
   /** Ends the call, which then rejects with the signal's reason. It may have taken effect all the same. */
@@ -346,7 +348,8 @@ export class Client {
     const what = { target: `${path}/events`, fixed: partial ? PARTIAL : {}, queries: [], signal, onWaiting };
     this.#acknowledgers.add(acknowledger);
     let from = after ?? undefined;
-    let lastChange = after === ACKED ? undefined : from;
+    let lastChange = after === ACKED || after === ORDERED ? undefined : from;
+    if (lastChange && acknowledge) acknowledger.given = { cursor: lastChange, unchanged_since: lastChange };
     try {
       for (;;) {
         try {

@@ -194,6 +194,10 @@ impl<'a> Watch<'a> {
             self.mark_applied();
         }
         let mut stream = self.take_stream()?;
+        if !self.has_delivered {
+            // Whoever stored the cursor may have died before it acknowledged that, and the next event may be held for long.
+            self.mark_applied();
+        }
         let taken = read_event(&mut stream, &mut self.on_waiting, |kind, cursor, data| {
             acknowledger.iter().try_for_each(|acknowledger| acknowledger.check_lease(self.client))?;
             take(kind, cursor, data).map(|taken| (kind, cursor.to_owned(), taken))
@@ -218,7 +222,9 @@ impl<'a> Watch<'a> {
 
     /// Has the cursor that it stands at acknowledged. For an event's, asking for the next event does that too.
     pub fn mark_applied(&self) {
-        if let (Some(acknowledger), Start::After(cursor) | Start::Replay(cursor)) = (self.acknowledger(), &self.start) {
+        if let (Some(acknowledger), Start::After(cursor) | Start::Replay(cursor)) = (self.acknowledger(), &self.start)
+            && ![ACKED, ORDERED].contains(&cursor.as_str())
+        {
             acknowledger.on_applied(cursor, Some(&*self.last_change).filter(|&since| since != ACKED));
         }
     }

@@ -29,6 +29,8 @@ class Acknowledger:
         """That of its lease."""
         self.applied: dict[str, str] = {}
         """The cursors of the latest event that has been applied."""
+        self.given: dict[str, str] = {}
+        """The cursor that the reader began after. Whoever stored it may have died before it acknowledged that."""
         self._sent, self._renewed = self.applied, time.monotonic()
         self._is_over = threading.Event()
         self._thread = threading.Thread(target=self._run, daemon=True)
@@ -55,6 +57,7 @@ class Acknowledger:
 
     def on_opened(self, response: httpx.Response, asked: float) -> None:
         self.number, self._renewed = int(response.headers.get("cutwater-lease", 0)) or None, asked
+        self.applied = self.applied or self.given
 
     def check_lease(self) -> None:
         """After a pause, the events that have been waiting may have gone to another reader."""

@@ -32,6 +32,8 @@ from .parsing import parse, parse_at_once
 from .producer import BUFFER_BYTES, Producer
 
 _Stamped = TypeVar("_Stamped", bound=Stamp)
+_ORDERED = "resnapshot"
+"""As `after`, this stands for the snapshot that is ordered."""
 
 
 class Client:
@@ -302,7 +304,9 @@ class Client:
         on_waiting: Callable[[Waiting], object] | None,
     ) -> Pieces:
         with Acknowledger(self._gateways, path, lease, self._acknowledgers) as acknowledger:
-            start, last_change = after, None if after == ACKED else after
+            start, last_change = after, None if after in (ACKED, _ORDERED) else after
+            if last_change and acknowledge:
+                acknowledger.given = {"cursor": last_change, "unchanged_since": last_change}
             while True:
                 try:
                     where = {"after": start} if start else {}
