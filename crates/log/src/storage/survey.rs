@@ -152,9 +152,10 @@ pub(crate) fn note_damage(disk: &dyn Disk, log: &str) -> io::Result<()> {
 
 /// Records that the server has caught up. The files stay, for the operator to remove.
 pub(crate) fn finish_refilling(disk: &dyn Disk) -> io::Result<()> {
-    for name in refilling(disk)? {
+    let names = refilling(disk)?;
+    for name in &names {
         let (from, to) = (format!("{REFILLING}{name}"), format!("{SET_ASIDE}{name}"));
         if name.ends_with(DAMAGED) { disk.remove(&from)? } else { disk.rename(&from, &to)? }
     }
-    disk.sync_names()
+    if names.is_empty() { Ok(()) } else { disk.sync_names() }
 }

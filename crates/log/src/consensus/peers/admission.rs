@@ -195,9 +195,9 @@ impl Peers {
             && have_recovered
             && self.sealer.seal == Seal::Intact
         {
-            if !std::mem::take(&mut self.damaged).is_empty() {
-                survey::finish_refilling(&*io.disk())?;
-            }
+            // A server without logs has none in doubt, but its marks would count against those that it gets later.
+            self.damaged.clear();
+            survey::finish_refilling(&*io.disk())?;
             damaged::remove_all(&*io.disk())?;
             self.enter(Phase::CaughtUp(tenure));
             has_changed = true;
