@@ -232,15 +232,17 @@ impl FromRequestParts<Arc<AppState>> for Owner {
 }
 
 /// An owner and the body of its request.
-pub(crate) struct OwnerWithBody(pub(crate) Owner, pub(crate) Bytes);
+/// One that `HAS_PAGE` may be larger by that.
+pub(crate) struct OwnerWithBody<const HAS_PAGE: bool = false>(pub(crate) Owner, pub(crate) Bytes);
 
-impl FromRequest<Arc<AppState>> for OwnerWithBody {
+impl<const HAS_PAGE: bool> FromRequest<Arc<AppState>> for OwnerWithBody<HAS_PAGE> {
     type Rejection = HttpError;
 
     async fn from_request(request: Request, app: &Arc<AppState>) -> Result<Self, HttpError> {
         let (mut parts, body) = request.into_parts();
         let owner = Owner::from_request_parts(&mut parts, app).await?;
-        let body = owner.account.read_small_body(body).await?;
+        let account = &owner.account;
+        let body = if HAS_PAGE { account.read_paged_body(body).await? } else { account.read_small_body(body).await? };
         connection(&parts).count_buffer(body.len())?;
         owner.expiry.check()?;
         Ok(OwnerWithBody(owner, body))

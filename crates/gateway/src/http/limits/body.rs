@@ -9,6 +9,7 @@ use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use cutwater_api::{ErrorCode, Subject};
 use http_body_util::BodyExt;
+use serde::Deserialize;
 use tokio::{
     sync::{OwnedSemaphorePermit, SemaphorePermit},
     time::{error::Elapsed, timeout},
@@ -34,6 +35,10 @@ fn too_slow(_: Elapsed) -> Refusal {
     Refusal::at_limit(ErrorCode::BodyTooSlow, "body_timeout", format!("a body must arrive within {TIMEOUT:?}"))
 }
 
+fn too_large(limit: usize) -> Refusal {
+    Refusal::at_limit(ErrorCode::BodyTooLarge, "body_bytes", format!("this request's body may be {limit} bytes"))
+}
+
 impl Account {
     /// Reads the body of anyone but a source. It is left in its socket until the subject has room for it, and
     /// takes that room until it is dropped. It takes none of the gateway's, which a slow sender would keep from the sources.
@@ -53,6 +58,20 @@ impl Account {
             Ok(Bytes::from_owner(Counted(self.collect(body, SMALL_BODIES_BYTES).await?.0, room)))
         };
         timeout(TIMEOUT, read).await.map_err(too_slow)?
+    }
+
+    /// The same for a read. Its `page` is as long as what two rows have in common, so it may take that room too, if it says its length.
+    pub(crate) async fn read_paged_body(&self, body: Body) -> Result<Bytes, Refusal> {
+        #[derive(Deserialize)]
+        struct Paged {
+            page: String,
+        }
+        if body.size_hint().lower() <= SMALL_BYTES as u64 {
+            return self.read_small_body(body).await;
+        }
+        let bytes = self.read_own_write(body).await?;
+        let page_bytes = serde_json::from_slice(&bytes).map_or(0, |Paged { page }| page.len());
+        if bytes.len() - page_bytes > SMALL_BYTES { Err(too_large(SMALL_BYTES)) } else { Ok(bytes) }
     }
 
     /// Reads a body of at most `limit` bytes. Unless it is tiny, or known to be large, it first waits for room as a small one does.
@@ -77,16 +96,7 @@ impl Account {
 
     async fn collect(&self, mut body: Body, limit: usize) -> Result<(Bytes, Reservation<'_>), Refusal> {
         let declared = body.size_hint().exact().map(|bytes| usize::try_from(bytes).unwrap_or(usize::MAX));
-        let check = |length| {
-            let too_large = || {
-                Refusal::at_limit(
-                    ErrorCode::BodyTooLarge,
-                    "body_bytes",
-                    format!("this request's body may be {limit} bytes"),
-                )
-            };
-            if length > limit { Err(too_large()) } else { Ok(length) }
-        };
+        let check = |length| if length > limit { Err(too_large(limit)) } else { Ok(length) };
         let most = check(declared.unwrap_or(limit))?;
         let (mut collected, mut reservation) = (Vec::new(), None);
         while let Some(frame) = body.frame().await {

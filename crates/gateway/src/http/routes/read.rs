@@ -42,7 +42,7 @@ pub(super) async fn read_query(
     State(app): State<Arc<AppState>>,
     name: Result<PathParameter, HttpError>,
     headers: HeaderMap,
-    OwnerWithBody(Owner { tenant, account, expiry }, body): OwnerWithBody,
+    OwnerWithBody(Owner { tenant, account, expiry }, body): OwnerWithBody<true>,
 ) -> Result<Response, HttpError> {
     let (queries, coding) = (vec![query_name(&name?.0)?], gzip::Coding::accepted_by(&headers));
     let asked: cutwater_api::Read = match body.trim_ascii() {
