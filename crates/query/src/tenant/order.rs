@@ -123,10 +123,13 @@ fn limit(read: &Read) -> usize {
     read.limit.map_or(usize::MAX, |limit| limit as usize)
 }
 
-/// A place from the one key on, and before the other.
+/// A place from the one key on, and before the other. Of a long key it keeps little more than the two have in common.
 fn between(last: &[u8], next: &[u8]) -> Bytes {
     let length = LONG_KEY_BYTES.max(last.iter().zip(next).take_while(|(a, b)| a == b).count() + 1);
-    Bytes::copy_from_slice(if length < last.len().min(next.len()) { &next[..length] } else { last })
+    match (length..last.len()).find(|&index| last[index] < u8::MAX) {
+        Some(index) => [&last[..index], &[last[index] + 1]].concat().into(),
+        None => Bytes::copy_from_slice(last),
+    }
 }
 
 /// A whole answer in one order, so that a page costs only its own rows.
@@ -177,6 +180,15 @@ fn for_each_row(changes: &Changes, mut visit: impl FnMut(Sign, &[Value])) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_place_after_a_long_key_is_short_whatever_the_length_of_the_next() {
+        let long = |first: u8| [vec![first; LONG_KEY_BYTES], vec![u8::MAX; 2], vec![7; 1 << 20]].concat();
+        for next in [vec![2], long(2)] {
+            let place = between(&long(1), &next);
+            assert!(long(1)[..] <= place[..] && place[..] < next[..] && place.len() < 2 * LONG_KEY_BYTES);
+        }
+    }
 
     #[test]
     fn pages_have_each_row_once_and_in_order_whatever_its_values() {
