@@ -47,7 +47,7 @@ type Config struct {
 	// TokenFunc gives the token for each request, so that a watch outlives any one. It is called from several
 	// goroutines. If its last was refused as expired, it is told which that was, and is asked again for 5 s.
 	TokenFunc func(ctx context.Context, expired string) (string, error)
-	// TLS says whom to trust, if not the system's authorities.
+	// TLS says whom to trust, if not the system's authorities. The client takes a copy.
 	TLS *tls.Config
 	// OnRetry hears why an attempt has failed, from any goroutine. Without it, an outage is silent until a context ends.
 	OnRetry func(error)
@@ -66,10 +66,15 @@ func New(config Config) (*Client, error) {
 	if (config.Token == "") == (config.TokenFunc == nil) {
 		return nil, errors.New("cutwater: give either a token or a function for tokens; for FromEnvironment, set CUTWATER_TOKEN or CUTWATER_TOKEN_FILE")
 	}
+	// Another transport adds HTTP/2 to the protocols of a configuration that it shares, and this one speaks only HTTP/1.1.
+	trust := config.TLS.Clone()
+	if trust != nil {
+		trust.NextProtos = []string{"http/1.1"}
+	}
 	transport := &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
-		TLSClientConfig:     config.TLS,
+		TLSClientConfig:     trust,
 		MaxIdleConnsPerHost: 8,
 		IdleConnTimeout:     30 * time.Second,
 	}

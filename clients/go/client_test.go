@@ -46,6 +46,32 @@ func serving(t *testing.T, stream string, isTrusted bool) *Client {
 
 const diff = "event: diff\nid: c\ndata: {\"changes\": {\"q\": {\"insert\": [[1]]}}}\n\n"
 
+// Bug 1087. Another transport adds HTTP/2 to a configuration that it shares, before or after the client is made.
+func TestASharedTLSConfigGetsThroughAProxyWithHTTP2(t *testing.T) {
+	proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusNoContent)
+	}))
+	proxy.EnableHTTP2, proxy.TLS = true, &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+	proxy.StartTLS()
+	defer proxy.Close()
+	shared := &tls.Config{RootCAs: x509.NewCertPool()}
+	shared.RootCAs.AddCert(proxy.Certificate())
+	ctx, cancel := context.WithCancelCause(t.Context())
+	defer cancel(nil)
+	config := Config{Gateways: []string{proxy.URL}, Token: "token", TLS: shared, OnRetry: cancel}
+	earlier, _ := New(config)
+	own := http.Client{Transport: &http.Transport{TLSClientConfig: shared, ForceAttemptHTTP2: true}}
+	if response, err := own.Get(proxy.URL); err != nil || response.ProtoMajor != 2 {
+		t.Fatal(response, err)
+	}
+	later, _ := New(config)
+	for _, client := range []*Client{earlier, later} {
+		if err := client.Acknowledge(ctx, "c", "q"); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestAWatchEndsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
