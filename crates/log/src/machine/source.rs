@@ -276,7 +276,7 @@ impl Source {
                 return;
             }
             let changed = |sign, row: Row<'_>| {
-                self.facts.note(sign, row);
+                self.facts.note(relation, sign, row);
                 net.note(relation, sign, row);
                 effects.push(relation, sign, row);
             };
@@ -302,7 +302,7 @@ impl Source {
 
     fn clear(&mut self, scope: &Scope, effects: &mut Effects, net: &mut NetChange) -> io::Result<()> {
         self.heap.clear_scope(scope, |row| {
-            self.facts.note(Sign::Delete, row);
+            self.facts.note(scope.relation, Sign::Delete, row);
             net.note(scope.relation, Sign::Delete, row);
             effects.push(scope.relation, Sign::Delete, row);
             effects.spill_if_large();

@@ -24,9 +24,14 @@ use crate::heap::Heap;
 /// A row counts as one fact for each so many bytes that it has begun.
 const FACT_BYTES: usize = 1 << 10;
 
-/// The facts of the tenants that have written since the rows were loaded, by the encoding of their names. It is a cache.
+/// The facts of the tenants that have written since the rows were loaded. It is a cache.
 #[derive(Default)]
-pub(super) struct Facts(HashMap<Vec<u8>, u64>);
+pub(super) struct Facts {
+    /// By the encoding of their names.
+    counts: HashMap<Vec<u8>, u64>,
+    /// The relations that those leave out. No tenant can read or delete their rows.
+    removed: BTreeSet<usize>,
+}
 
 fn facts_in(row: Row<'_>) -> u64 {
     row.as_bytes().len().div_ceil(FACT_BYTES) as u64
@@ -35,10 +40,11 @@ fn facts_in(row: Row<'_>) -> u64 {
 impl Facts {
     /// A row has come or gone, whoever has written that.
     #[inline]
-    pub(super) fn note(&mut self, sign: Sign, row: Row<'_>) {
-        if !self.0.is_empty()
+    pub(super) fn note(&mut self, relation: usize, sign: Sign, row: Row<'_>) {
+        if !self.counts.is_empty()
+            && !self.removed.contains(&relation)
             && !row.as_bytes().is_empty()
-            && let Some(facts) = self.0.get_mut(row.prefix(1).as_bytes())
+            && let Some(facts) = self.counts.get_mut(row.prefix(1).as_bytes())
         {
             *facts = if sign == Sign::Insert { *facts + facts_in(row) } else { *facts - facts_in(row) };
         }
@@ -49,21 +55,24 @@ impl Source {
     /// Whether a tenant's batch would leave it with more facts than its quota, and than it has.
     pub(super) fn exceeds_quota(&mut self, tenant: &ByTenant, batch: &Preamble, entry: &[u8]) -> io::Result<bool> {
         let name = Row::encode([tenant.name[..].into()]);
-        if !self.facts.0.contains_key(&name) {
+        if self.facts.removed != batch.removed {
+            self.facts = Facts { removed: batch.removed.clone(), ..Facts::default() };
+        }
+        if !self.facts.counts.contains_key(&name) {
             // A replay would otherwise read the whole source once for each tenant.
             self.heap.index_now()?;
-            self.facts.0.insert(name.clone(), count(&mut self.heap, &name)?);
+            self.facts.counts.insert(name.clone(), count(&mut self.heap, &name, &batch.removed)?);
         }
-        let (now, mut inserted) = (self.facts.0[&name], 0);
+        let (now, mut inserted) = (self.facts.counts[&name], 0);
         batch.for_each_change(entry, |_, it| inserted += if it.sign == Sign::Insert { facts_in(it.row) } else { 0 });
         if inserted == 0 || now + inserted <= tenant.facts {
             return Ok(false);
         }
         let Some(heap) = self.displaced_rows(batch, entry, inserted)? else { return Ok(false) };
         let mut trial = Source { heap, table: self.table.clone(), ..Source::default() };
-        let before = count(&mut trial.heap, &name)?;
+        let before = count(&mut trial.heap, &name, &batch.removed)?;
         trial.apply_transactions(batch, entry, (Head::default(), false), &mut Effects::default())?;
-        let after = count(&mut trial.heap, &name)?;
+        let after = count(&mut trial.heap, &name, &batch.removed)?;
         Ok(after > before && now + after - before > tenant.facts)
     }
 
@@ -122,10 +131,10 @@ impl Displaced<'_> {
     }
 }
 
-/// The facts of the tenant whose name has this encoding.
-fn count(heap: &mut Heap, name: &[u8]) -> io::Result<u64> {
+/// The facts of the tenant whose name has this encoding, but for those in `removed` relations.
+fn count(heap: &mut Heap, name: &[u8], removed: &BTreeSet<usize>) -> io::Result<u64> {
     let mut facts = 0;
-    for relation in BTreeSet::from_iter(heap.rows_by_relation().map(|(relation, _)| relation)) {
+    for &relation in BTreeSet::from_iter(heap.rows_by_relation().map(|(relation, _)| relation)).difference(removed) {
         _ = each_row(heap, Scope { relation, prefix: name.to_vec().into() }, |row| {
             facts += facts_in(row);
             Ok(ControlFlow::Continue(()))

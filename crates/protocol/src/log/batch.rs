@@ -130,6 +130,8 @@ enum Attribute {
     Owned,
     /// From format 13 on.
     Arrival(Arrival),
+    /// From format 13 on.
+    Removed(BTreeSet<usize>),
 }
 
 /// Whether an entry of a source's log may read many rows, as to clear a relation.
@@ -172,6 +174,8 @@ pub struct Preamble {
     pub is_owned: bool,
     /// That of a tenant's write. This is not read back, and a retry has another.
     pub arrival: Option<Arrival>,
+    /// The relations that the source's schema no longer has, whose rows are outside its tenant's quota. This is not read back, and a retry may differ.
+    pub removed: BTreeSet<usize>,
     /// Where the ends are. The transactions follow them.
     ends: Range<usize>,
 }
@@ -223,6 +227,7 @@ impl Preamble {
                 Attribute::Tenant(tenant) => preamble.tenant = Some(tenant),
                 Attribute::Owned => preamble.is_owned = true,
                 Attribute::Arrival(arrival) => preamble.arrival = Some(arrival),
+                Attribute::Removed(removed) => preamble.removed = removed,
                 Attribute::Notes => preamble.has_notes = true,
                 Attribute::ChangesAlone => preamble.are_changes_alone = true,
                 Attribute::IfPosition(position) => preamble.if_position = Some(position),
@@ -259,6 +264,7 @@ impl Preamble {
             self.tenant.map(Attribute::Tenant),
             self.is_owned.then_some(Attribute::Owned),
             self.arrival.map(Attribute::Arrival),
+            (!self.removed.is_empty()).then_some(Attribute::Removed(self.removed)),
         ];
         put(&mut front, &(Vec::from_iter(attributes.into_iter().flatten()), count));
         front
@@ -460,6 +466,14 @@ impl Batch {
     /// The same batch, with each transaction that changes something counting as `alone`.
     pub fn with_changes_alone(self) -> Batch {
         self.with_preamble(Preamble { are_changes_alone: true, ..self.preamble.clone() })
+    }
+
+    /// The same batch, with the rows of these relations left out of its tenant's quota.
+    pub fn with_removed(self, removed: &BTreeSet<usize>) -> Batch {
+        if *removed == self.preamble.removed {
+            return self;
+        }
+        self.with_preamble(Preamble { removed: removed.clone(), ..self.preamble.clone() })
     }
 
     /// The same batch as a tenant's own, under the name that its producer has in the log.

@@ -85,6 +85,7 @@ pub(super) fn own_batch(network: &Network, source: SourceId, tenant: &str, batch
     let by_tenant = ByTenant { name: tenant.to_owned(), facts: network.quotas.of(tenant).facts };
     let time = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     let arrival = Arrival { time, salt: getrandom::u64().expect("the system gives random numbers") };
+    let batch = batch.with_removed(&network.sources[source.0].removed_relations);
     Ok(batch.by_tenant(by_tenant, Some(arrival), |producer| producer_of(&Subject::Tenant(tenant.into()), producer)))
 }
 
