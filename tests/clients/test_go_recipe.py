@@ -1,4 +1,4 @@
-"""The recipe in the Go client's README acts on each diff once, though a standby takes over with a cursor that has grown old."""
+"""The recipe in the Go client's README acts on each diff once, though a standby takes over with an old cursor."""
 
 import os
 import re

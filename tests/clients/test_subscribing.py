@@ -122,7 +122,7 @@ def test_after_a_long_absence_only_a_reader_with_its_own_cursor_gets_the_merged_
 @pytest.mark.parametrize("flags", [("--retention", "10s")], ids=["10s"])
 @pytest.mark.parametrize("lease", [None, 60])
 def test_a_reader_with_its_own_cursor_outlasts_a_long_hold(cluster, start, lease):
-    """The cursor was stored and never acknowledged. The reader waits at a held diff, and reconnects after the retention."""
+    """The cursor was stored and never acknowledged. The reader reconnects after a hold beyond the retention."""
     cluster.ok(T, "PUT", S, {"queries": ["all"], "hold_above": 2})
     looker = start().subscribe(only_looks=True)
     cluster.ok(T, "POST", f"{S}/acks", {"cursor": looker.next()["cursor"]})

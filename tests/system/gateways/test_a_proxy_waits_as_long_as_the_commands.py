@@ -1,4 +1,4 @@
-"""The load balancer of the manual, and the proxy in deploy/, outwait every request that may send nothing for a while."""
+"""The load balancer of the manual, and the proxy in deploy/, outwait every request that may send nothing for long."""
 
 import re
 

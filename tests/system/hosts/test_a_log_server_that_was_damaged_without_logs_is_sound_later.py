@@ -1,7 +1,8 @@
 """A log server that has met damage before it had a log, and has since got its logs in full, counts as a sound replica.
 
-A server of a new set finds its write-ahead log damaged, while a paused server of the cut log holds the move up. The source then moves
-to that set. Later the power fails, and another server of the set loses its disk. The two sound replicas refill the third.
+A server of a new set finds its write-ahead log damaged, while a paused server of the cut log holds the move up.
+The source then moves to that set. Later the power fails, and another server of the set loses its disk.
+The two sound replicas refill the third.
 """
 
 import shutil
@@ -44,7 +45,10 @@ def test_a_log_server_that_was_damaged_without_logs_is_sound_later():
         cluster.crash()
         shutil.rmtree(lost)
         cluster.launch()
-        write = lambda: cluster.once("source:s", "POST", "/v1/sources/s/transactions", {})[0] == 200
+
+        def write():
+            return cluster.once("source:s", "POST", "/v1/sources/s/transactions", {})[0] == 200
+
         assert wait_for(write, 45), (
             f"one disk of three is lost, and the source stops; log-4 has {left}: {cluster.log()[-600:]}"
         )
