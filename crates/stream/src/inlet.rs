@@ -303,6 +303,11 @@ impl Inlet {
         self.multiplexer.held_bytes()
     }
 
+    /// About how many rows those are. It reads some of them.
+    pub fn held_rows(&self) -> usize {
+        self.multiplexer.held_rows()
+    }
+
     /// Whether that cut is within a gap of any input. Such an input has no rows there, which says nothing about the sources.
     /// Both ends of a gap are released as cuts of their own.
     pub fn is_in_gap(&self) -> bool {

@@ -27,6 +27,7 @@ use crate::{
 const WINDOW_BYTES: usize = cutwater_runtime::kib(256);
 /// A reader that takes rows early is not sent more of the next cut while it has left this much of it.
 const EARLY_WINDOW_BYTES: usize = 16 * WINDOW_BYTES;
+const SAMPLED_CHUNKS: usize = 16;
 
 pub(crate) struct Multiplexer {
     buffers: Vec<InputBuffer>,
@@ -140,6 +141,18 @@ impl Multiplexer {
         let chunks = self.buffers.iter().flat_map(|buffer| buffer.chunks.iter().chain(&buffer.unfolded));
         let folded = self.buffers.iter().flat_map(|buffer| buffer.folded.values());
         chunks.map(|chunk| chunk.changes.size()).chain(folded.map(Tally::size)).sum()
+    }
+
+    /// About how many those are. A compressed chunk does not tell, so it goes by a few.
+    pub(crate) fn held_rows(&self) -> usize {
+        let chunks = Vec::from_iter(self.buffers.iter().flat_map(|it| it.chunks.iter().chain(&it.unfolded)));
+        let rows_in = |like: &[&Chunk]| {
+            let sample = like.iter().map(|it| &it.changes).max_by_key(|it| it.size()).expect("a chunk");
+            let bytes = like.iter().map(|it| it.changes.size()).sum::<usize>();
+            bytes * sample.clone().into_changes().len() / sample.size().max(1)
+        };
+        let folded = self.buffers.iter().flat_map(|buffer| buffer.folded.values());
+        chunks.chunks(chunks.len() / SAMPLED_CHUNKS + 1).map(rows_in).chain(folded.map(Tally::len)).sum()
     }
 
     /// The last cut that has been released.
