@@ -56,6 +56,8 @@ const SMALL_SEGMENT_BYTES: usize = SEGMENT_BYTES / 32;
 const SMALL_SEGMENTS: usize = 3;
 /// So many runs are indexed at a time, in a few milliseconds.
 const INDEXED_RUNS: usize = if cutwater_runtime::IS_CRAMPED { 1 } else { 4 };
+/// A scratch heap keeps new rows in memory until they have this size. So the usual replay, of what follows a checkpoint, writes nothing.
+const SCRATCH_BYTES: usize = cutwater_runtime::mib(16);
 /// So many lookups have their cache misses together.
 const LOOKUP_BATCH: usize = 64;
 
@@ -112,6 +114,8 @@ pub(crate) fn digest_of(bytes: &[u8]) -> u64 {
 #[derive(Default)]
 pub(crate) struct Heap {
     files: Option<LogFiles>,
+    /// Where one without files of its own may put its new rows.
+    scratch: Option<LogFiles>,
     tables: BTreeMap<TableId, Table>,
     segments: Segments,
     digest: u64,
@@ -178,6 +182,11 @@ impl Heap {
     /// An empty heap, whose files are numbered from a random `nonce` on. So it shares no name with another of its log.
     pub(crate) fn new(files: LogFiles, nonce: u64) -> Heap {
         Heap { files: Some(files), segments: Segments::new(nonce), ..Heap::default() }
+    }
+
+    /// An empty heap that is read and then dropped. It cleans nothing, and its files have no names, so that they go with it.
+    pub(crate) fn scratch(files: LogFiles) -> Heap {
+        Heap { scratch: Some(files), ..Heap::default() }
     }
 
     /// Inserts or deletes a row, and shows `changed` the rows that go and come. With a key an insert is an upsert, and in a delete
@@ -396,7 +405,15 @@ impl Heap {
             self.cleaning.retain(|&(other, _)| other != number);
             self.segments.discard(number);
         }
-        self.lacks_room = !self.files.as_ref().map_or(Ok(false), |files| self.segments.write(files))?;
+        self.lacks_room = !match (&self.files, &self.scratch) {
+            (Some(files), _) => self.segments.write(|segment| segment.write(files, LogFiles::create_row_file))?,
+            (None, Some(files)) if self.segments.appended_bytes >= SCRATCH_BYTES => self.segments.write(|segment| {
+                // The last of the disk is for the logs.
+                files.disk.check_room_to_compact((segment.writable_bytes() + SCRATCH_BYTES) as u64)?;
+                segment.write(files, |files, _| files.create_scratch_file())
+            })?,
+            (None, _) => false,
+        };
         Ok(())
     }
 

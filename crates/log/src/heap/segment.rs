@@ -8,12 +8,12 @@ use std::{io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use cutwater_rows::Row;
-use cutwater_runtime::{File, IS_CRAMPED, kib, mib};
+use cutwater_runtime::{IS_CRAMPED, kib, mib};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{RUN_BYTES, TableId};
-use crate::storage::{LogFiles, RowFile, is_damage, malformed};
+use crate::storage::{LogFiles, OpenRowFile, RowFile, is_damage, malformed};
 
 /// A block ends with so many rows, or with the one that takes it to this size. To find a row is to read and check its block.
 pub(super) const BLOCK_ROWS: usize = u16::BITS as usize;
@@ -29,7 +29,7 @@ const CHECKSUM_BYTES: usize = size_of::<u32>();
 pub(crate) struct Segment {
     id: u64,
     /// It has none until a block is written.
-    file: Option<(Arc<RowFile>, Arc<dyn File>)>,
+    file: Option<OpenRowFile>,
     /// Where each block ends.
     ends: Vec<u32>,
     /// A bit for each row of each block, and of the one that is being filled.
@@ -200,17 +200,17 @@ impl Segment {
         self.span(self.ends.len()).start - self.written
     }
 
-    /// Writes those. After `StorageFull` it is as it was.
-    pub(super) fn write(&mut self, files: &LogFiles) -> io::Result<()> {
+    /// Writes those. `create` makes its file, given its id. After `StorageFull` it is as it was.
+    pub(super) fn write(
+        &mut self,
+        files: &LogFiles,
+        create: fn(&LogFiles, u64) -> io::Result<OpenRowFile>,
+    ) -> io::Result<()> {
         let length = self.writable_bytes();
         files.disk.check_room_to_compact(length as u64)?;
         let (shared, file) = match &self.file {
             Some(file) => file,
-            None => {
-                let shared = files.row_file(self.id);
-                let file = files.disk.create(&shared.name)?;
-                self.file.insert((shared, file))
-            }
+            None => self.file.insert(create(files, self.id)?),
         };
         if let Err(error) = file.append(&self.unwritten[..length]) {
             file.truncate(self.written as u64).map_err(io::Error::other)?;

@@ -18,7 +18,6 @@ use super::{
     TableId,
     segment::{BLOCK_ROWS, SEGMENT_BLOCKS, Segment, records},
 };
-use crate::storage::LogFiles;
 
 /// So many bits hold an id plus one. They suffice for 4 TiB of rows.
 pub(super) const ID_BITS: u32 = 36;
@@ -221,10 +220,10 @@ impl Segments {
     }
 
     /// Writes all whole blocks, and returns whether there was room. What finds none stays in memory.
-    pub(super) fn write(&mut self, files: &LogFiles) -> io::Result<bool> {
+    pub(super) fn write(&mut self, write: impl Fn(&mut Segment) -> io::Result<()>) -> io::Result<bool> {
         self.appended_bytes = 0;
         let mut unwritten = self.all.iter_mut().flatten().filter(|segment| segment.writable_bytes() > 0);
-        match unwritten.try_for_each(|segment| Arc::make_mut(segment).write(files)) {
+        match unwritten.try_for_each(|segment| write(Arc::make_mut(segment))) {
             Err(error) if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
                 Ok(false)
             }

@@ -13,7 +13,7 @@ use cutwater_topology::{FORMAT, Publisher, SourceId};
 use fastrand::Rng;
 
 use super::{
-    Heap, SLACK_BYTES,
+    Heap, SCRATCH_BYTES, SLACK_BYTES,
     segment::{BLOCK_ROWS, SEGMENT_BLOCKS, SEGMENT_BYTES},
 };
 use crate::{
@@ -386,4 +386,25 @@ fn a_selection_pins_only_the_dropped_files_that_it_has_yet_to_read() {
     let pinned = |selection: &super::Selection| selection.pinned_files().map(|(_, size)| size).sum::<u64>();
     assert!(one.pinned_files().count() == 1 && pinned(&all) >= 2_000_000);
     assert!(all.next_page(1_500_000).unwrap().len() > 1400 && pinned(&all) < 1_000_000);
+}
+
+#[test]
+fn a_scratch_heap_has_its_rows_in_files_without_names_as_far_as_the_disk_has_room() {
+    for has_room in [true, false] {
+        let mut replica = Replica::new(1);
+        let (files, names) = (replica.store.files.clone(), replica.disk.list().unwrap());
+        replica.state = State::new(LOG).with_heap(Heap::scratch(files));
+        replica.disk.limit_free_bytes((!has_room).then_some(SCRATCH_BYTES as u64));
+        let rows = SCRATCH_BYTES / 10_000;
+        for first in (0..2 * rows).step_by(10) {
+            replica.change_each(Sign::Insert, first..first + 10, 10_000);
+            replica.state.heap_mut().unwrap().tidy(0).unwrap();
+        }
+        replica.change_each(Sign::Delete, 5..100, 10_000);
+        let segments = replica.state.heap().unwrap().segments.iter();
+        let in_memory = segments.map(|(_, segment)| segment.writable_bytes()).sum::<usize>();
+        assert_eq!(in_memory <= SCRATCH_BYTES, has_room, "{in_memory} bytes are in memory");
+        assert_eq!(replica.disk.list().unwrap(), names);
+        assert_has(&replica.state, &replica.model).unwrap();
+    }
 }

@@ -20,7 +20,7 @@ use crate::{
 
 /// A snapshot or a checkpoint is written only to save more than this part of its size.
 const COMPACTION_RATIO: u64 = 8;
-/// A checkpoint is due after entries of this size, if they are so many times as large as it is. That is what a start replays.
+/// A checkpoint is due after entries or a portable snapshot of this size, if they are so many times as large as it is. That is what a start replays.
 const CHECKPOINT_BYTES: u64 = cutwater_runtime::mib(8) as u64;
 const CHECKPOINT_RATIO: u64 = 4;
 /// It is also due for this part of that size, once no entry has come for so long. A load is often followed by none for long.
@@ -198,7 +198,7 @@ impl Replica {
         let is_lull = now - since >= LULL.mul_f64(share) && !heap.is_cleaning();
         let enough = if is_lull { CHECKPOINT_BYTES / LULL_SHARE } else { CHECKPOINT_BYTES };
         let is_due = std::mem::take(&mut own.has_repaired)
-            || entries as f64 >= share * enough.max(CHECKPOINT_RATIO * size) as f64
+            || store.unsaved_bytes() as f64 >= share * enough.max(CHECKPOINT_RATIO * size) as f64
             || is_time && is_worth_writing(size, entries.saturating_add(row_bytes.saturating_sub(heap.bytes())));
         if is_due {
             (own.wants_image, own.schedule, self.idle_at) = (true, None, None);

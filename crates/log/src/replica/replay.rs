@@ -10,7 +10,8 @@ use crate::{
     storage::{Block, Checkpoint, Image, LogFiles, LogStore, Snapshot, read_entries},
 };
 
-/// It can be run on any thread, whatever becomes of the log. It writes nothing, so a backup needs no room on the disk.
+/// It can be run on any thread, whatever becomes of the log. The rows that no checkpoint has go to a [scratch heap](Heap::scratch),
+/// which keeps in memory what the disk does not take. So a backup needs no room there.
 pub(super) struct Replay {
     pub(super) head: Head,
     snapshot: Option<Snapshot>,
@@ -40,8 +41,11 @@ impl Replay {
     }
 
     pub(super) fn run(&self) -> io::Result<Image> {
-        let loaded = self.snapshot.as_ref().map(|snapshot| snapshot.read(Some(Heap::default()))).transpose()?;
-        let mut state = loaded.map_or_else(|| State::new(self.log), |loaded| loaded.state);
+        let heap = Heap::scratch(self.files.clone());
+        let mut state = match &self.snapshot {
+            Some(snapshot) => snapshot.read(Some(heap))?.state,
+            None => State::new(self.log).with_heap(heap),
+        };
         for block in &self.blocks {
             let range = read_entries(&self.files, block)?.between(state.head.end.index, self.head.end.index);
             state.replay(&range, |_, _| {})?;

@@ -48,7 +48,7 @@ use cutwater_runtime::{Disk, File, record::Corruption, segment};
 pub(crate) use durable_length::WalEnd;
 pub(crate) use entries::{Entry, EntryRange};
 pub(crate) use note_files::NoteFiles;
-pub(crate) use row_files::RowFile;
+pub(crate) use row_files::{OpenRowFile, RowFile};
 pub(crate) use snapshot::{
     Anchor, Assembler, Checkpoint, Image, Loaded, Page, Remains, Snapshot, SnapshotChunk, read_unpaged,
 };

@@ -30,6 +30,9 @@ pub(crate) struct RowFile {
     synced: AtomicU64,
 }
 
+/// A file of rows that is held and open.
+pub(crate) type OpenRowFile = (Arc<RowFile>, Arc<dyn File>);
+
 impl RowFile {
     pub(crate) fn note_size(&self, size: u64) {
         self.size.store(size, Relaxed);
@@ -51,6 +54,21 @@ impl LogFiles {
     pub(crate) fn row_file(&self, id: u64) -> Arc<RowFile> {
         let new = || Arc::new(RowFile { id, name: self.name(id, KIND), ..RowFile::default() });
         self.row_files().entry(id).or_insert_with(new).clone()
+    }
+
+    /// An empty file with this id.
+    pub(crate) fn create_row_file(&self, id: u64) -> io::Result<OpenRowFile> {
+        let shared = self.row_file(id);
+        self.disk.create(&shared.name).map(|file| (shared, file))
+    }
+
+    /// An empty file without a name, which goes as it is closed.
+    pub(crate) fn create_scratch_file(&self) -> io::Result<OpenRowFile> {
+        // Or two threads could open the same one.
+        let (_alone, name) = (self.row_files(), format!("{}.{KIND}.draft", self.log));
+        let file = self.disk.create(&name)?;
+        self.disk.remove(&name)?;
+        Ok((Arc::new(RowFile { name, ..RowFile::default() }), file))
     }
 
     /// Takes note of those that an earlier process has left. What a checkpoint names of one is durable, and it never grows again.

@@ -193,6 +193,13 @@ impl LogStore {
         }
     }
 
+    /// The size of what a start or a backup would copy or replay, and a checkpoint would spare them: the entries since the last, and
+    /// the rows of a portable snapshot.
+    pub(crate) fn unsaved_bytes(&self) -> u64 {
+        let portable = self.snapshot.as_ref().filter(|it| self.checkpoints.is_empty() && !it.shares_rows());
+        self.bytes_after(self.last_saved().0) + portable.map_or(0, Snapshot::plain_size)
+    }
+
     pub(crate) fn add_checkpoint(&mut self, mut checkpoint: Checkpoint, now: Instant) -> io::Result<()> {
         checkpoint.taken = Some(now);
         self.checkpoints.push(checkpoint);

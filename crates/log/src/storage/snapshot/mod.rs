@@ -165,9 +165,9 @@ impl Snapshot {
         Ok(loaded)
     }
 
-    /// Its state, with any rows that have to move in memory. No file is changed.
+    /// Its state, with any rows that have to move in a scratch heap. No file is changed.
     pub(crate) fn inspect(&self) -> io::Result<Loaded> {
-        self.read_records(Some(Heap::default()))
+        self.read_records(Some(Heap::scratch(self.files.clone())))
     }
 
     /// Whether it has an oversized segment.
