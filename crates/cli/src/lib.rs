@@ -25,6 +25,7 @@ mod listing;
 mod logging;
 mod memory;
 mod node;
+mod open_files;
 mod plan;
 mod private;
 mod recover;
@@ -163,10 +164,10 @@ impl Command {
             Command::Rollback(rollback) => rollback.run(),
             Command::Backup(backup) => backup.run(),
             Command::Archive(archive) => archive.run(),
-            Command::Restore(restore) => restore.run(),
+            Command::Restore(restore) => open_files::with_highest_limit(|| restore.run()),
             Command::Reseal(reseal) => reseal.run(),
             Command::DoWithout(do_without) => do_without.run(),
-            Command::Recover(recover) => recover.run(),
+            Command::Recover(recover) => open_files::with_highest_limit(|| recover.run()),
             Command::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Cli::command(), "cutwater", &mut script);

@@ -8,9 +8,11 @@ use cutwater_runtime::{
     process::{FileDisk, SocketFolder, listening_address},
 };
 use cutwater_topology::{Layout, Network, Node, NodeKind, OPEN_FILES_REMEDY};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::data_dir::{ClusterRecord, DataDir, MIN_SECRET_BYTES, retry_briefly};
+use crate::{
+    data_dir::{ClusterRecord, DataDir, MIN_SECRET_BYTES, retry_briefly},
+    open_files,
+};
 
 /// With fewer, one tenant's allowance of streams would exhaust a gateway.
 const RECOMMENDED_FILES: u64 = 16_384;
@@ -20,10 +22,7 @@ const RECOMMENDED_FILES: u64 = 16_384;
 /// What a layout needs is an upper estimate. So a host is not kept down because its cluster has outgrown the `first` layout with
 /// which it has run, as while it was not heard.
 pub fn raise_open_file_limit(layout: &Layout, first: Option<&Layout>) -> Result<u64> {
-    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
-        .context("cannot raise the limit on open files")?;
-    let (limit, needed) = (maximum.unwrap_or(u64::MAX), layout.open_files_needed());
+    let (limit, needed) = (open_files::raise_limit()?, layout.open_files_needed());
     if limit < needed {
         let problem = format!(
             "this cluster needs {needed} open files in a process, and the limit is {limit}: {OPEN_FILES_REMEDY}"
