@@ -17,7 +17,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use cutwater_examiner::Examiner;
+use cutwater_examiner::{Capacity, Examiner};
 use cutwater_gateway::Options;
 use cutwater_log::{LogServer, Salvage};
 use cutwater_membership::catalog_check;
@@ -227,7 +227,10 @@ impl RunNode {
                 let evaluator = QueryEvaluator::new(&mut process, catalog, me)?;
                 Box::new(evaluator.gauged_by(&mut process, memory::of_process)?.fetching_from_a_twin(&mut process))
             }
-            NodeKind::Examiner => Box::new(Examiner::new(&mut process, catalog, me)),
+            NodeKind::Examiner => {
+                let capacity = Capacity { spare: || Some(memory::of_process()?.spare), evaluation: memory_for_rows() };
+                Box::new(Examiner::new(&mut process, catalog, me).within(capacity))
+            }
             NodeKind::Relay { .. } => {
                 process.pin_among(programs_beside(layout, me));
                 Box::new(Relay::new(&catalog, me))

@@ -7,9 +7,11 @@
 //! - `role` takes the gateways' questions, and gives each asker its turn.
 //! - `task` lets an examination be straight-line code, which `wait` gets the rows and replies for.
 //! - `ask`, `why`, `show` and `preview` are the examinations, and `scope` evaluates a query or a program for the first three.
+//! - `capacity` refuses what the process has no memory for.
 //! - `offline` answers from an archive, with no role and no streams.
 
 mod ask;
+mod capacity;
 mod document;
 pub mod offline;
 mod preview;
@@ -20,4 +22,5 @@ mod task;
 mod wait;
 mod why;
 
+pub use capacity::Capacity;
 pub use role::Examiner;

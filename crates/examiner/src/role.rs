@@ -24,6 +24,7 @@ use cutwater_stream::{Inlet, Input};
 use cutwater_topology::{Catalog, Publisher, Reconfigure, Shard};
 
 use crate::{
+    capacity::{Capacity, Claim, Rivals},
     document::Document,
     task::{Supply, Task, Yield},
     wait::{CallTag, Wait},
@@ -51,6 +52,7 @@ pub struct Examiner {
     next_turn: u64,
     next_heartbeat: Instant,
     started: u64,
+    capacity: Capacity,
 }
 
 struct Entry {
@@ -62,6 +64,8 @@ struct Entry {
     /// Whether its gateway has hung up. Its job is then told to stop, and keeps its place until it has.
     is_cancelled: bool,
     patience: Patience,
+    /// It stands until what was loaded has been worked on.
+    claim: Claim,
 }
 
 enum Stage {
@@ -85,9 +89,15 @@ impl Examiner {
             next_turn: 0,
             next_heartbeat: Instant::START,
             started: 0,
+            capacity: Capacity::default(),
             catalog,
             me,
         }
+    }
+
+    /// Has it refuse what does not fit into its process.
+    pub fn within(self, capacity: Capacity) -> Self {
+        Examiner { capacity, ..self }
     }
 
     fn on_request(&mut self, io: &mut dyn Io, link: Link, request: Request) {
@@ -125,10 +135,21 @@ impl Examiner {
         };
         self.next_turn += 1;
         let patience = Patience::new(Patience::LOAD);
-        let task = Task::new(self.catalog.clone(), revision.network.clone(), examination, patience.clone());
+        let task =
+            Task::new(self.catalog.clone(), revision.network.clone(), examination, patience.clone(), self.capacity);
         let stage = Stage::Queued { turn: self.next_turn, task };
-        self.examinations
-            .insert(link, Entry { asker, at, catalog: self.catalog.clone(), stage, is_cancelled: false, patience });
+        self.examinations.insert(
+            link,
+            Entry {
+                asker,
+                at,
+                catalog: self.catalog.clone(),
+                stage,
+                is_cancelled: false,
+                patience,
+                claim: Claim::default(),
+            },
+        );
         Ok(())
     }
 
@@ -201,13 +222,27 @@ impl Examiner {
         self.examinations.insert(link, entry);
     }
 
+    fn rivals_of(&self, link: Link) -> Rivals {
+        let Entry { stage: Stage::Waiting(..), claim: own, .. } = &self.examinations[&link] else {
+            return Rivals::default();
+        };
+        let mut rivals = Rivals::default();
+        for (&other, Entry { stage, claim, .. }) in self.examinations.iter().filter(|(other, _)| **other != link) {
+            let is_ahead = matches!(stage, Stage::Computing(_)) || (claim.bytes, other) > (own.bytes, link);
+            rivals.all += claim.bytes;
+            rivals.ahead += if is_ahead { claim.bytes } else { 0 };
+        }
+        rivals
+    }
+
     /// Takes one examination as far as it can go. Returns when to look at it again.
     fn advance(&mut self, io: &mut dyn Io, link: Link) -> Instant {
-        let Entry { at, catalog, stage, is_cancelled, .. } =
+        let rivals = self.rivals_of(link);
+        let Entry { at, catalog, stage, is_cancelled, claim, .. } =
             self.examinations.get_mut(&link).expect("an examination that is held");
         let failure = match stage {
             Stage::Queued { .. } => return Instant::NEVER,
-            Stage::Computing(job) => match job.finished() {
+            Stage::Computing(job) => match job.finished().inspect(|_| *claim = Claim::default()) {
                 None => return Instant::NEVER,
                 Some(_) if *is_cancelled => None,
                 Some(Yield::Needs(task, need)) => {
@@ -222,7 +257,7 @@ impl Examiner {
                 }
                 Some(Yield::Ended(Err(failure))) => Some(failure),
             },
-            Stage::Waiting(_, wait) => match wait.poll(io, at) {
+            Stage::Waiting(_, wait) => match wait.poll(io, at, |inlet| self.capacity.admit(claim, inlet, rivals)) {
                 Err(deadline) => return deadline,
                 Ok(Ok(supply)) => {
                     self.compute(io, link, Some(supply));

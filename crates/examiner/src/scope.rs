@@ -202,10 +202,13 @@ impl<'s> Slice<'s> {
         let size = |rows: &Changes| (INPUT_COPIES * rows.size() + INPUT_ROW_BYTES * rows.len()) as u64;
         let for_inputs = inputs.iter().map(|(_, rows)| size(rows)).sum::<u64>().min(scope.input_bytes);
         let held = inputs.iter().map(|(_, rows)| rows.size() as u64).sum();
-        let budget =
-            Budget { bytes: scope.budget.bytes.saturating_add(for_inputs).saturating_sub(held), ..scope.budget };
-        let mut tables =
-            evaluate_ranked(&plan, &inputs, budget, cluster.patience.clone()).map_err(|limit| scope.failure(limit))?;
+        let allowed = scope.budget.bytes.saturating_add(for_inputs).saturating_sub(held);
+        let budget = Budget { bytes: allowed.min(cluster.capacity.evaluation), ..scope.budget };
+        let failure = |limit| match limit {
+            OverBudget::Bytes(_) if budget.bytes < allowed => cluster.capacity.exceeded(),
+            limit => scope.failure(limit),
+        };
+        let mut tables = evaluate_ranked(&plan, &inputs, budget, cluster.patience.clone()).map_err(failure)?;
         let bytes = tables.values().map(|table| table.rows.size() + size_of_val(&table.ranks[..])).sum::<usize>();
         tracing::debug!(bytes, "evaluated");
         tables.extend(inputs.into_iter().map(|(id, rows)| (id, RankedRows { rows, ranks: Vec::new() })));

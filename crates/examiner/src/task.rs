@@ -27,6 +27,7 @@ use cutwater_topology::{Catalog, Network, Output, Publisher, Shard, SourceId};
 
 use crate::{
     ask::ask,
+    capacity::Capacity,
     document::Document,
     preview::{preview, preview_write},
     show::show,
@@ -84,9 +85,10 @@ impl Task {
         network: Arc<Network>,
         Examination { asker, question, at, .. }: Examination,
         patience: Patience,
+        capacity: Capacity,
     ) -> Task {
         let exchange = Arc::<Mutex<Exchange>>::default();
-        let cluster = Cluster { network, at, patience, exchange: exchange.clone() };
+        let cluster = Cluster { network, at, patience, capacity, exchange: exchange.clone() };
         let future = async move {
             match question {
                 Question::Why(question) => why(&cluster, &catalog, question, &asker).await.map(Document::from),
@@ -131,6 +133,7 @@ pub(crate) struct Cluster {
     pub at: ExaminedCut,
     /// It ends once nobody waits for the answer, and any evaluation with it.
     pub patience: Patience,
+    pub capacity: Capacity,
     exchange: Arc<Mutex<Exchange>>,
 }
 
@@ -202,6 +205,7 @@ impl Cluster {
 
     /// As [`Need::History`], with the place of each among those that are wanted. A few rows may lack the symbol.
     pub async fn history(&self, wanted: &[Wanted<'_>], bytes: u64) -> Vec<(Cut, usize, Changes)> {
+        let bytes = bytes.min(self.capacity.evaluation);
         if wanted.is_empty() {
             return Vec::new();
         }

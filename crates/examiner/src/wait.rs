@@ -125,8 +125,19 @@ impl Wait {
         }
     }
 
-    /// The outcome, or else when to ask again. After an outcome, close it.
-    pub fn poll(&mut self, io: &mut dyn Io, at: &ExaminedCut) -> Result<Result<Supply, Failure>, Instant> {
+    /// The outcome, or else when to ask again. After an outcome, close it. `admit` may refuse the rows that have come.
+    pub fn poll(
+        &mut self,
+        io: &mut dyn Io,
+        at: &ExaminedCut,
+        admit: impl FnOnce(&Inlet) -> Result<(), Failure>,
+    ) -> Result<Result<Supply, Failure>, Instant> {
+        if let Wait::Rows { inlet, history, .. } = self
+            && let Err(failure) = admit(inlet)
+        {
+            // An explanation can do without a history.
+            return Ok(history.as_ref().map(|_| Supply::History(Vec::new())).ok_or(failure));
+        }
         let unavailable = |reason: &str| Ok(Err(Failure::Unavailable(reason.to_owned())));
         let lack = |may_lack, reason| Ok(if may_lack { Ok(Supply::NoRows(reason)) } else { Err(reason) });
         match self {

@@ -155,7 +155,8 @@ impl Dataflow {
             if trial.is_some() && input.is_empty() {
                 continue;
             }
-            let new = || Trial::within(&self.network.limits, Patience::new(Patience::LOAD), program);
+            let new =
+                || Trial::within(&self.network.limits, Patience::new(Patience::LOAD), Default::default(), program);
             for (RelationId(relation), rows) in trial.get_or_insert_with(new).step(input)? {
                 let output = Output { publisher: Publisher::Program(id), relation };
                 if id == QUERY || self.wanted.contains_key(&output) {

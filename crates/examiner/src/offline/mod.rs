@@ -54,7 +54,8 @@ pub fn examine(catalog: Arc<Catalog>, examination: Examination, logs: &dyn Logs)
     };
     let facts = dataflow.load(logs, examination.at.seconds).map_err(unreadable)?;
     let relations = dataflow.run_once(facts)?;
-    let (mut task, mut supply) = (Task::new(catalog, network, examination, Patience::new(Patience::LOAD)), None);
+    let (mut task, mut supply) =
+        (Task::new(catalog, network, examination, Patience::new(Patience::LOAD), Default::default()), None);
     loop {
         let need;
         (task, need) = match task.resume(supply) {

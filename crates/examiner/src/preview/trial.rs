@@ -7,24 +7,30 @@ use cutwater_protocol::examine::Failure;
 use cutwater_topology::{ByteSize, Limits, Program};
 
 use super::one_thread;
-use crate::task::Cluster;
+use crate::{capacity::Capacity, task::Cluster};
 
 pub(crate) struct Trial {
     name: String,
     memory: u64,
+    capacity: Capacity,
     evaluator: DeltaRules,
 }
 
 impl Trial {
     pub fn new(cluster: &Cluster, program: &Program) -> Self {
-        Trial::within(&cluster.network.limits, cluster.patience.clone(), program)
+        Trial::within(&cluster.network.limits, cluster.patience.clone(), cluster.capacity, program)
     }
 
-    pub fn within(limits: &Limits, patience: Patience, program: &Program) -> Self {
+    pub fn within(limits: &Limits, patience: Patience, capacity: Capacity, program: &Program) -> Self {
         let plan = if program.workers > 1 { &shorten_chains(&program.plan) } else { &*program.plan };
         let [memory, base] = [program.memory, program.work(limits)].map(|it| it.saturating_mul(program.workers.into()));
-        let evaluator = DeltaRules::with_parallelism(plan, one_thread()).with_memory(memory);
-        Trial { name: program.name.clone(), memory, evaluator: evaluator.with_work(WorkLimit { base, patience }) }
+        let evaluator = DeltaRules::with_parallelism(plan, one_thread()).with_memory(memory.min(capacity.evaluation));
+        Trial {
+            name: program.name.clone(),
+            memory,
+            capacity,
+            evaluator: evaluator.with_work(WorkLimit { base, patience }),
+        }
     }
 
     /// What a transaction does to the outputs.
@@ -39,7 +45,10 @@ impl Trial {
     }
 }
 
-fn failure(Trial { name, memory, .. }: &Trial, exhausted: &Exhausted) -> Failure {
+fn failure(Trial { name, memory, capacity, .. }: &Trial, exhausted: &Exhausted) -> Failure {
+    if matches!(exhausted.cause, Cause::Memory { .. }) && capacity.evaluation < *memory {
+        return capacity.exceeded();
+    }
     let (memory, relation) = (ByteSize(*memory), &exhausted.relation);
     Failure::TooLarge(match &exhausted.cause {
         Cause::Work | Cause::Delay => format!("the program `{name}` would take too much work, in `{relation}`"),

@@ -38,8 +38,8 @@ pub(super) async fn effect(
     let loaded = cluster.load_at(Vec::from_iter(wanted.iter().map(|it| it.1)), cluster.at.cut).await?;
     let mut trial = Trial::new(cluster, program);
     let present = wanted.iter().map(|(input, wanted)| fit(*input, wanted.output, &loaded[wanted]));
-    // If that fails, so has the program, for all or for a tenant, and the changes are not to blame.
-    trial.step(present.collect()).map_err(|_| Failure::InGap)?;
+    // Unless the examiner lacks the memory, a failure is the program's own, for all or for a tenant, and the changes are not to blame.
+    trial.step(present.collect()).map_err(|it| if it == cluster.capacity.exceeded() { it } else { Failure::InGap })?;
     drop(loaded);
     let mut outputs = BTreeMap::<_, ChangesBuilder>::new();
     for (relation, rows) in trial.step(changed.clone())? {
