@@ -10,7 +10,10 @@ import pytest
 from harness import Cluster, eventually
 
 SOURCES, LIMIT = 40, 64
-FILES = {"s.dl": ".decl r(x: number)", "network.toml": "".join(f'sources.s{n}.schema = "s.dl"\n' for n in range(SOURCES))}
+FILES = {
+    "s.dl": ".decl r(x: number)",
+    "network.toml": "".join(f'sources.s{n}.schema = "s.dl"\n' for n in range(SOURCES)),
+}
 
 
 @pytest.mark.bug(1124)
