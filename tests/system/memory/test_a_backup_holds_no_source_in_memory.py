@@ -1,7 +1,8 @@
 """A backup takes little of a log server's memory, also while no checkpoint has the rows.
 
-Every process may take 300 MiB, and a source gets 300 MB of rows. A backup is taken as soon as a restored cluster is up, or as
-soon as a transaction in parts has ended. On a disk that is full, one is taken once the restored cluster has its checkpoints.
+Every process may take 300 MiB, and a source gets 300 MB of rows. A backup is taken as soon as a restored cluster is up,
+or as soon as a transaction in parts has ended. On a disk that is full, one is taken once the restored cluster has its
+checkpoints.
 """
 
 import os

@@ -1,6 +1,7 @@
 """An examiner refuses a question for which it lacks the memory, and goes on to answer others.
 
-Every process may take 300 MiB. A relation grows until the operator's `show` is refused: by long rows, by short ones, or by a rule.
+Every process may take 300 MiB. A relation grows until the operator's `show` is refused: by long rows, by short ones, or
+by a rule.
 """
 
 import os
