@@ -11,6 +11,6 @@ A cursor that 0.8.0 has served within such a gap is still taken, and goes on whe
 
 `client_has` was looked at too, and must ignore verdicts. It lets a watch do without the earlier rows of a query that has failed for good, whose span ends there. A query with a verdict comes back, with a diff from those rows.
 
-**Cost.** A watch or an answer with `partial=ok` of a query that reads no view with a `tenant_column` now gets the `409 mixes_tenants` that the manual names.
+**Cost.** A partial stream with a query that reads no view with a `tenant_column` now waits with any tenant. To refuse such a watch was tried first. That broke eight tests which only ask for such a query's answer, as users do.
 
 **Tests.** `system/subscriptions/test_a_query_without_tenants_waits_with_any.py`. In the simulation a subscription now has such a query, and the checker refuses an event of it in which anybody is behind.

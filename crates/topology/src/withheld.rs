@@ -8,13 +8,11 @@ use cutwater_plan::clock;
 use crate::{Audience, Network, Output, Publisher, View};
 
 impl Network {
-    /// Whether a tenant may still read what a view of the network `then` showed it. A public one must still have those relations.
+    /// Whether a tenant may still read what a view of the network `then` showed it. That must still have those relations.
     pub fn still_shows(&self, then: &Network, earlier: &View) -> bool {
-        let is_as_wide = |view: &View| match earlier.audience {
-            Audience::Public => {
-                view.audience == Audience::Public && then.names(&earlier.from).is_subset(&self.names(&view.from))
-            }
-            audience => view.audience == Audience::Public || view.audience == audience,
+        let is_as_wide = |view: &View| {
+            (view.audience == Audience::Public || view.audience == earlier.audience)
+                && then.names(&earlier.from).is_subset(&self.names(&view.from))
         };
         earlier.name == clock::NAME || self.successor_of(earlier).is_some_and(is_as_wide)
     }

@@ -101,8 +101,19 @@ def test_no_reader_has_half_a_transaction(kind, joins):
 
 @pytest.mark.bug(1002)
 @pytest.mark.parametrize("kind", ["public", "hidden"])
-def test_a_watch_of_such_a_query_is_refused(kind):
+def test_a_watch_with_a_query_that_names_no_tenants_is_served_and_waits_too(kind):
     with Cluster(FILES) as cluster:
+        cluster.ok("operator", "PUT", "/v1/queries/exposed", APART % "exposed")
         cluster.ok("operator", "PUT", "/v1/queries/waived", WAIVED[kind])
-        code, problem = cluster.call("operator", "GET", "/v1/queries/waived/answer?partial=ok")
-        assert (code, problem.get("code")) == (409, "mixes_tenants")
+        position, machines = cluster.write("s", insert=MACHINE), {}
+        stream = events(cluster.open("operator", "GET", "/v1/watch?queries=exposed,waived&partial=ok&notices=true"))
+        follow(stream, machines, at(position))
+
+        cluster.write("s", insert=OVERFLOW)
+        eventually(lambda: status(cluster)["programs"][0].get("waiting_tenants"))
+        cluster.write("s", delete=MACHINE)
+        follow(stream, machines, waits)
+        assert cluster.ok("operator", "GET", "/v1/queries/waived/answer?partial=ok")["rows"] == []
+
+        follow(stream, machines, at(cluster.write("s", delete=OVERFLOW)))
+        assert machines == {"exposed": set(), "waived": set()}

@@ -51,8 +51,10 @@ pub(crate) struct QueryText {
 pub(super) enum Tenancy {
     /// It keeps them apart, in these columns of its relations, and in this one of its answer.
     Apart(Preserved, usize),
-    /// It does not, or its answer names none. This says so, and why.
+    /// It does not. This says so, and why.
     Mixed(String),
+    /// It reads no view that names them, though its rows may come from any tenant's facts.
+    Unnamed,
 }
 
 /// A query that is ready to start.
@@ -150,7 +152,7 @@ fn tenancy(instance: &Instance, of_view: &dyn Fn(&str) -> Option<usize>) -> Tena
     match query_tenancy::columns(&plan, of_view) {
         Ok(columns) => match plan.outputs().find_map(|(answer, _)| columns.get(&answer).copied()) {
             Some(of_answer) => Tenancy::Apart(columns, of_answer),
-            None => Tenancy::Mixed("has no tenant in its answer, as it reads no view with a `tenant_column`".into()),
+            None => Tenancy::Unnamed,
         },
         Err(mixing) => {
             let (text, views) = (instance.text().join(), &instance.template.views);

@@ -69,7 +69,11 @@ impl Suspensions {
 
     /// What is to be said of a query, if it does not.
     pub(super) fn mixing(&self, query: QueryId) -> Option<&str> {
-        if let Tenancy::Mixed(why) = &**self.tenancies.get(&query)? { Some(why) } else { None }
+        match &**self.tenancies.get(&query)? {
+            Tenancy::Apart(..) => None,
+            Tenancy::Mixed(why) => Some(why),
+            Tenancy::Unnamed => Some("has no tenant in its answer, as it reads no view with a `tenant_column`"),
+        }
     }
 
     /// The cuts at which any of these queries has no whole answer.
@@ -182,7 +186,9 @@ impl Tenant {
         let widening = views.find(|view| network.widens_gaps(view)).map(|View { name, .. }| {
             format!("reads the view `{name}`, whose `tenant_column` must name the column in which its program has the tenant")
         });
-        widening.or_else(|| self.suspensions.mixing(query).map(str::to_owned))
+        // One that names no tenants is no mistake: its watch waits only while another of its queries has a tenant behind.
+        let is_mixed = self.suspensions.tenancies.get(&query).is_some_and(|it| matches!(**it, Tenancy::Mixed(_)));
+        widening.or_else(|| self.suspensions.mixing(query).filter(|_| is_mixed).map(str::to_owned))
     }
 
     /// The next cut at which a query may have to be suspended or resumed.
