@@ -132,11 +132,11 @@ function hasMeta(text: string): boolean {
   return text.includes('"meta":');
 }
 
-/** Whether a `number` prints as the same, and it is no integer that needs a `bigint`. */
+/** Whether a `number` prints as the same, and it is no integer from 2^53 on, however that is spelt. */
 function fitsNumber(token: string): boolean {
   const digits = (text: string) => /[1-9](?:\d*[1-9])?/.exec(text.replace(/[eE].*|\./g, ""))?.[0];
   const number = Number(token);
-  return (Number.isSafeInteger(number) || /[.eE]/.test(token)) && digits(String(number)) === digits(token);
+  return Math.abs(number) <= Number.MAX_SAFE_INTEGER && digits(String(number)) === digits(token);
 }
 
 /** As `JSON.stringify`, but a `LongNumber` is a number. */

@@ -7,7 +7,7 @@ read a few at a time, and then what is around them.
 import json
 import re
 import secrets
-from decimal import Decimal
+from decimal import Context, Decimal
 from typing import Any
 
 AT_ONCE = 1 << 18
@@ -23,14 +23,19 @@ _RUN = secrets.token_hex(8)
 _DECIMAL = re.compile(rf'"{_RUN}([^"]*)"')
 _INT_DIGITS = 640
 """Python can always print an `int` of fewer."""
+_QUIET = Context(traps=[])
+"""It reads a number as NaN if no `Decimal` has such an exponent."""
 
 
 def _number(text: str) -> float | int | Decimal:
-    """A `float` if that is written as the same number again, or else an `int` or a `Decimal`."""
-    rounded, exact = float(text), Decimal(text)
-    if Decimal(repr(rounded)) == exact:
+    """A `float` if that is written as the same number again and changes no integer, or else an `int` or a `Decimal`."""
+    rounded, exact = float(text), Decimal(text, _QUIET)
+    if exact.is_nan():
         return rounded
-    return int(exact) if exact.adjusted() < _INT_DIGITS and exact == exact.to_integral_value() else exact
+    is_written_alike = Decimal(repr(rounded)) == exact
+    if exact.adjusted() < _INT_DIGITS and exact == exact.to_integral_value():
+        return rounded if is_written_alike and rounded == int(exact) else int(exact)
+    return rounded if is_written_alike else exact
 
 
 def parse_at_once(text: str | bytes | bytearray) -> Any:
