@@ -111,6 +111,21 @@ type octet byte
 
 type blob struct{ Data []byte }
 
+type label struct{ text string }
+
+func (l label) MarshalText() ([]byte, error) { return []byte(l.text), nil }
+
+type name string
+
+func (n name) MarshalText() ([]byte, error) { return []byte("a"), nil }
+
+func TestAValueThatGivesItsOwnTextIsSent(t *testing.T) {
+	text, err := encode([]any{label{"é"}, (*label)(nil), name("\xff"), map[int]label{1: {"b"}}})
+	if err != nil || string(text) != `["é",null,"a",{"1":"b"}]`+"\n" {
+		t.Fatal(string(text), err)
+	}
+}
+
 func TestBytesThatAreNotWrittenInBase64AreSent(t *testing.T) {
 	text, err := encode([]any{net.IPv4(10, 0, 0, 1), [2]byte{1, 2}})
 	if err != nil || string(text) != `["10.0.0.1",[1,2]]`+"\n" {
@@ -130,6 +145,10 @@ func TestWhatWouldBeWrittenAsSomethingElseIsNotSent(t *testing.T) {
 		{[]Transaction{row(map[string]any{"a": []struct{ B string }{{"\xff"}}})}, "UTF-8"},
 		{[]Transaction{{Clear: []Clear{{"e", map[string]any{"name": "\xff"}}}}}, "UTF-8"},
 		{[]Transaction{{Checkpoint: "\xff"}}, "UTF-8"},
+		{[]Transaction{row(label{"\xff"})}, "UTF-8"},
+		{[]Transaction{row([]*label{{"\xff"}})}, "UTF-8"},
+		{[]Transaction{row(map[label]int{{"\xff"}: 1})}, "UTF-8"},
+		{[]Transaction{row(map[name]int{"\xff": 1})}, "UTF-8"},
 		{[]Transaction{row([]byte("a"))}, "base 64"},
 		{[]Transaction{row(sql.RawBytes("a"))}, "base 64"},
 		{[]Transaction{row(map[string]any{"a": []octet{1}})}, "base 64"},

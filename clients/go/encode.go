@@ -22,14 +22,15 @@ func encode(document any) ([]byte, error) {
 }
 
 func checkText(value reflect.Value) (err error) {
-	if !value.IsValid() || implements[json.Marshaler](value) || implements[encoding.TextMarshaler](value) {
+	if !value.IsValid() || implements[json.Marshaler](value) {
 		return nil
+	}
+	if implements[encoding.TextMarshaler](value) && value.CanInterface() {
+		return checkMarshaled(value)
 	}
 	switch value.Kind() {
 	case reflect.String:
-		if !utf8.ValidString(value.String()) {
-			return fmt.Errorf("cutwater: a string must be UTF-8, unlike %.64q", value.String())
-		}
+		return checkString(value.String())
 	case reflect.Interface, reflect.Pointer:
 		return checkText(value.Elem())
 	case reflect.Slice, reflect.Array:
@@ -41,7 +42,7 @@ func checkText(value reflect.Value) (err error) {
 		}
 	case reflect.Map:
 		for members := value.MapRange(); err == nil && members.Next(); {
-			if err = checkText(members.Key()); err == nil {
+			if err = checkName(members.Key()); err == nil {
 				err = checkText(members.Value())
 			}
 		}
@@ -53,6 +54,44 @@ func checkText(value reflect.Value) (err error) {
 		}
 	}
 	return err
+}
+
+// checkName checks a map's key. There encoding/json takes a string as it is, whatever methods it has.
+func checkName(key reflect.Value) error {
+	if key.Kind() == reflect.String {
+		return checkString(key.String())
+	}
+	if !key.CanInterface() {
+		return nil
+	}
+	return checkMarshaled(key)
+}
+
+// checkMarshaled checks the text that a value gives for itself, if it gives one.
+func checkMarshaled(value reflect.Value) error {
+	if kind := value.Kind(); kind == reflect.Pointer || kind == reflect.Interface {
+		if value.IsNil() {
+			return nil
+		}
+	} else if value.CanAddr() {
+		value = value.Addr()
+	}
+	marshaler, isOne := value.Interface().(encoding.TextMarshaler)
+	if !isOne {
+		return nil
+	}
+	text, err := marshaler.MarshalText()
+	if err != nil {
+		return fmt.Errorf("cutwater: %w", err)
+	}
+	return checkString(string(text))
+}
+
+func checkString(text string) error {
+	if !utf8.ValidString(text) {
+		return fmt.Errorf("cutwater: a string must be UTF-8, unlike %.64q", text)
+	}
+	return nil
 }
 
 // implements says whether encoding/json finds the methods of T on a value.
