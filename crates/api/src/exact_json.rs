@@ -2,6 +2,7 @@
 //!
 //! A long number is read as an object of one member, which has its text. That member's name is random, so no document has it. So is
 //! the name that stands for the reserved one. The types of this crate write both as they were, and so does [`to_string`].
+//! What is nested deeper than `serde_json` reads is carried as text, just as a long number is.
 
 use std::{
     io::{self, BufRead, BufReader, Read},
@@ -13,15 +14,18 @@ use serde::{
     de::{DeserializeOwned, IgnoredAny},
     ser::Error,
 };
-use serde_json::{Value, value::RawValue};
+use serde_json::{Value, json};
 use serde_with::{As, Same, SerializeAs, ser::SerializeAsWrap};
 
-use crate::raw_json::RESERVED;
+use crate::raw_json::{RESERVED, RawJson};
 
 static TAG: LazyLock<String> = LazyLock::new(|| format!("number-{:016x}", fastrand::u64(..)));
 static STAND_IN: LazyLock<String> = LazyLock::new(|| format!("{RESERVED}-{:016x}", fastrand::u64(..)));
 
-/// The text of a long number.
+/// The deepest level that `serde_json` reads, which is left for the object with a text.
+const LAST_LEVEL: usize = 127;
+
+/// The text of a long number, or of what is nested too deeply.
 pub fn text_of(value: &Value) -> Option<&str> {
     value.as_object().filter(|object| object.len() == 1)?.get(&*TAG)?.as_str()
 }
@@ -53,7 +57,7 @@ impl SerializeAs<Value> for Exact {
     fn serialize_as<S: Serializer>(value: &Value, serializer: S) -> Result<S::Ok, S::Error> {
         let exact = SerializeAsWrap::<_, Exact>::new;
         match (value, text_of(value)) {
-            (_, Some(text)) => RawValue::from_string(text.into()).map_err(Error::custom)?.serialize(serializer),
+            (_, Some(text)) => serde_json::from_str::<RawJson<'_>>(text).map_err(Error::custom)?.serialize(serializer),
             (Value::Array(elements), _) => serializer.collect_seq(elements.iter().map(exact)),
             (Value::Object(members), _) => serializer.collect_map(
                 members.iter().map(|(name, it)| (if *name == *STAND_IN { RESERVED } else { name }, exact(it))),
@@ -82,6 +86,8 @@ struct Scan {
     /// That which is being read, with its opening quote.
     string: Vec<u8>,
     number: Vec<u8>,
+    /// The array or object that has begun at the last level.
+    deep: Vec<u8>,
 }
 
 impl<R> Tagger<R> {
@@ -99,6 +105,7 @@ impl<R: BufRead> Read for Tagger<R> {
             self.input.consume(length);
             if length == 0 {
                 self.scan.end_number(&mut output);
+                output.append(&mut self.scan.deep);
                 output.append(&mut self.scan.string);
             }
             self.output = io::Cursor::new(output);
@@ -120,6 +127,11 @@ impl Scan {
             self.is_escaped = byte == b'\\' && !self.is_escaped;
             return;
         }
+        let goes_deep = matches!(byte, b'{' | b'[') && self.depth + 1 == LAST_LEVEL && !self.is_in_meta;
+        if goes_deep || (!self.deep.is_empty() && byte != b'"') {
+            self.end_number(output);
+            return self.push_deep(byte, output);
+        }
         if matches!(byte, b'-' | b'0'..=b'9') || (b"+.eE".contains(&byte) && !self.number.is_empty()) {
             return self.number.push(byte);
         }
@@ -133,7 +145,27 @@ impl Scan {
         output.push(byte);
     }
 
+    fn push_deep(&mut self, byte: u8, output: &mut Vec<u8>) {
+        self.deep.push(if byte == b'\n' { b' ' } else { byte });
+        match byte {
+            b'{' | b'[' => self.depth += 1,
+            b'}' | b']' => self.depth -= 1,
+            _ => {}
+        }
+        if self.depth < LAST_LEVEL {
+            match serde_json::from_slice::<RawJson<'_>>(&self.deep) {
+                Ok(text) => output.extend(json!({ &*TAG: text.get() }).to_string().bytes()),
+                // The parser says what is wrong with it.
+                Err(_) => output.extend(&self.deep),
+            }
+            self.deep.clear();
+        }
+    }
+
     fn end_string(&mut self, output: &mut Vec<u8>) {
+        if !self.deep.is_empty() {
+            return self.deep.append(&mut self.string);
+        }
         let is = |name: &str| {
             self.string.len() > name.len() && serde_json::from_slice::<String>(&self.string).is_ok_and(|it| it == name)
         };
@@ -200,6 +232,20 @@ mod tests {
         let json = format!(r#"[{{"{RESERVED}":"1"}},{{}},"{RESERVED}",{{"!":1,"{RESERVED}":2}}]"#);
         assert_eq!(to_string(&from_slice(json.as_bytes()).unwrap()), json);
         assert_eq!(serde_json::from_str::<crate::RawJson<'_>>(&json).unwrap().get(), json);
+    }
+
+    #[test]
+    fn so_is_a_document_of_any_depth() {
+        let inner = format!(r#"{{"{RESERVED}":["]\"}}",{}]}}"#, LONG[0]);
+        for levels in (120..132).chain([100_000]) {
+            let nested = |inner: &str| format!("{}{inner}{}", "[".repeat(levels), "]".repeat(levels));
+            for json in [nested(&inner), nested(LONG[0]), nested("[],1,[]")] {
+                assert_eq!(to_string(&from_slice(json.as_bytes()).unwrap()), json);
+            }
+            for json in [nested("[1 2]"), nested("[}"), nested("[")] {
+                assert!(from_slice::<Value>(json.as_bytes()).is_err());
+            }
+        }
     }
 
     #[test]

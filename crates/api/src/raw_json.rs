@@ -3,8 +3,9 @@
 use std::fmt;
 
 use serde::{
-    Deserialize, Deserializer,
+    Deserialize, Deserializer, Serialize, Serializer,
     de::{Error, IgnoredAny, MapAccess, Visitor},
+    ser::SerializeStruct,
 };
 
 /// By this name `serde_json` is asked for a value's text. Its own types give an object that begins with it a meaning, or refuse it.
@@ -24,6 +25,14 @@ impl<'a> RawJson<'a> {
 impl<'de: 'a, 'a> Deserialize<'de> for RawJson<'a> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         deserializer.deserialize_newtype_struct(RESERVED, Text).map(RawJson)
+    }
+}
+
+impl Serialize for RawJson<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut raw = serializer.serialize_struct(RESERVED, 1)?;
+        raw.serialize_field(RESERVED, self.0)?;
+        raw.end()
     }
 }
 

@@ -3,11 +3,10 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use axum::{body::Body, extract::State, http::request::Parts, response::Response};
-use cutwater_api::{Ask, Asked, ErrorCode, Subject};
+use cutwater_api::{Ask, Asked, ErrorCode, RawJson, Subject};
 use cutwater_protocol::{Position, examine::Question, log::Transaction};
 use cutwater_topology::{Catalog, Network, Shard, SourceId};
 use serde::Deserialize;
-use serde_json::value::RawValue;
 
 use super::{inside::examine, judging::judged, read::positions};
 use crate::{
@@ -27,7 +26,9 @@ const BODY_BYTES: usize = 16 << 20;
 
 /// By the names of their sources. Each is read as its write would be.
 #[derive(Deserialize)]
-struct Transactions(#[serde(with = "serde_with::rust::maps_duplicate_key_is_error")] BTreeMap<String, Box<RawValue>>);
+struct Transactions<'a>(
+    #[serde(borrow, with = "serde_with::rust::maps_duplicate_key_is_error")] BTreeMap<String, RawJson<'a>>,
+);
 
 /// Ask a query once, or preview a write
 ///
@@ -94,7 +95,7 @@ fn parse(catalog: &Catalog, is_operator: bool, body: &[u8]) -> Result<Parsed, Ht
             (Question::Ask(text), views)
         }
         (None, Some(Transactions(all))) if is_operator => {
-            let all = all.iter().map(|(name, json)| transaction(then, name, json)).collect::<Result<_, _>>()?;
+            let all = all.iter().map(|(name, json)| transaction(then, name, *json)).collect::<Result<_, _>>()?;
             (Question::Suppose(all), network.views.keys().copied().collect())
         }
         (None, Some(_)) => return Err(Refusal::new(ErrorCode::Forbidden, "only the operator may `suppose`").into()),
@@ -115,7 +116,7 @@ fn network_at<'a>(catalog: &'a Catalog, cursor: &str) -> Option<&'a Network> {
     Some(&catalog.revision_at((epoch, cursor.parse::<Cursor>().ok()?.unchecked_cut()))?.network)
 }
 
-fn transaction(network: &Network, name: &str, json: &RawValue) -> Result<(SourceId, Transaction), Refusal> {
+fn transaction(network: &Network, name: &str, json: RawJson<'_>) -> Result<(SourceId, Transaction), Refusal> {
     let source = network.source_named(name).filter(|source| !network.sources[source.0].is_removed);
     let source =
         source.ok_or_else(|| Refusal::new(ErrorCode::UnknownSource, format!("there is no source `{name}`")))?;
