@@ -7,6 +7,12 @@ use cutwater_api::Subject;
 use cutwater_archive::{Moment, Options};
 use cutwater_protocol::{Cut, examine::Question};
 use cutwater_topology::Shard;
+use jiff::{
+    SignedDuration,
+    civil::{DateTime, date},
+    fmt::temporal::Pieces,
+    tz::Offset,
+};
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 
@@ -81,11 +87,18 @@ pub fn parse_moment(text: &str) -> Result<Moment, &'static str> {
 
 /// In milliseconds since 1970.
 pub fn parse_time(text: &str) -> Result<u64, &'static str> {
-    // A date alone is too vague, and a zone's name would be ignored.
-    let is_plain = text.contains(':') && !text.contains('[');
-    let in_utc = || jiff::tz::Offset::UTC.to_timestamp(text.parse().ok().filter(|_| is_plain)?).ok();
-    let in_seconds = || jiff::Timestamp::from_second(text.parse().ok()?).ok();
-    let time = text.parse().ok().or_else(in_utc).or_else(in_seconds);
-    time.and_then(|time| time.as_millisecond().try_into().ok())
+    // It is counted from the calendar, as a `jiff::Timestamp` ends before the last day of 9999.
+    let since_1970 = |time: DateTime| time.duration_since(date(1970, 1, 1).into());
+    let spelt = || {
+        // A date alone is too vague, and a zone's name would be ignored.
+        let pieces = Pieces::parse(text).ok()?;
+        let is_plain = text.contains(':') && pieces.time_zone_annotation().is_none();
+        let offset = pieces.to_numeric_offset().or(is_plain.then_some(Offset::UTC))?;
+        Some(since_1970(pieces.date().to_datetime(pieces.time()?)) - offset.duration_since(Offset::UTC))
+    };
+    let in_seconds = || text.parse().ok().map(SignedDuration::from_secs).filter(|it| *it <= since_1970(DateTime::MAX));
+    spelt()
+        .or_else(in_seconds)
+        .and_then(|time| time.as_millis().try_into().ok())
         .ok_or("write a time like 2027-01-04T09:30:00Z or 2027-01-04T10:30:00.250+01:00, or seconds since 1970")
 }
