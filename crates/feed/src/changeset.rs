@@ -128,6 +128,13 @@ pub fn bytes_of(row: &Row) -> usize {
     row.iter().map(|value| VALUE_BYTES + value.as_str().map_or(0, str::len)).sum()
 }
 
+/// What a row takes of a request's body, with its escapes.
+pub fn encoded_bytes_of(row: &Row, json_columns: &[usize]) -> usize {
+    let mut json = Vec::with_capacity(bytes_of(row));
+    push_row(&mut json, row, json_columns);
+    json.len()
+}
+
 /// With a comma after it. The text of a `json` column has been checked, and is written as it is.
 fn push_row(json: &mut Vec<u8>, row: &Row, json_columns: &[usize]) {
     json.push(b'[');

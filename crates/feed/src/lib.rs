@@ -12,7 +12,7 @@ mod replacement;
 mod schema;
 mod sink;
 
-pub use changeset::bytes_of;
+pub use changeset::{bytes_of, encoded_bytes_of};
 pub use replacement::{abandon_replacement, begin_replacement, clear_of};
 pub use schema::{Column, ColumnType, Relation};
 pub use sink::{Sink, SinkError, WRITE_BYTES};

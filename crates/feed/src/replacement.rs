@@ -11,8 +11,10 @@
 //! One of only some rows has those in its producer's name. If it fits a single write it takes no claim, so that any number of accounts
 //! are replaced side by side. The source's log refuses that write if an open replacement has cleared any of its rows, and knows
 //! a replacement by the `replace:` in its name. That also binds a tenant, which sees no claim of the source's, and may write no parts.
+//!
+//! A tenant has room for only so many lasting names. Beyond that, its replacements of the same rows share a temporary one for an hour.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use cutwater_api::{Clear, ProducerState, Transaction, exact_json};
@@ -20,7 +22,7 @@ use cutwater_client::{Client, Error, ErrorCode};
 use serde_json::{Value, json};
 
 use crate::{
-    Relation, Sink,
+    Relation, Sink, SinkError,
     sink::{retry, unmarked_checkpoint},
 };
 
@@ -32,11 +34,14 @@ const NAMES_BYTES: usize = 240;
 /// The same if it also has some values, and the most that it has of the first of those.
 const SCOPED_NAMES_BYTES: usize = 100;
 const VALUE_BYTES: usize = 100;
+/// The most that a temporary name has of the lasting one, and for how many milliseconds it stands in for that.
+const STEM_BYTES: usize = 200;
+const HOUR: u128 = 3_600_000;
 
 /// A sink whose open transaction has emptied these relations, or their rows that have some `leading` values. The new rows
-/// [come to](crate::bytes_of) so many `bytes`, and a write is closed at `write_bytes`. It needs a `second` client, as the sink takes the first.
+/// [come to](crate::bytes_of) so many `bytes`, and a write is closed at `write_bytes`. It needs a `second` client, as the sink takes its own.
 pub fn begin_replacement(
-    client: Client,
+    connect: impl Fn() -> Result<Client>,
     second: &Client,
     source: &str,
     (relations, leading): (&[&Relation], &[(String, Value)]),
@@ -46,7 +51,16 @@ pub fn begin_replacement(
     let (producer, producers) = (producer_for(&names, leading), Producers { client: second, source });
     // One that will hold the source anyway does so at once, or smaller ones could fence it time and again.
     let is_in_parts = bytes >= write_bytes as u64 && producers.hold(&producer)?;
-    let mut sink = Sink::open(client, source, &producer)?.with_writes(write_bytes, is_in_parts);
+    let sink = match Sink::open(connect()?, source, &producer) {
+        // It has written no row, so what is full is the room for its name.
+        Err(SinkError::Refused(Error::Refused(why))) if why.code == ErrorCode::TooManyFacts && !leading.is_empty() => {
+            let now = UNIX_EPOCH.elapsed()?.as_millis();
+            producers.fence(&temporary_for(&producer, now - HOUR))?;
+            Sink::open(connect()?, source, &temporary_for(&producer, now))
+        }
+        opened => opened,
+    };
+    let mut sink = sink?.with_writes(write_bytes, is_in_parts);
     if (leading.is_empty() || is_in_parts)
         && let Err(error) = names.iter().try_for_each(|relation| producers.claim(relation, &producer))
     {
@@ -91,11 +105,6 @@ pub fn clear_of(relation: &Relation, leading: &[(String, Value)]) -> Clear {
 
 /// As in `replace:rule,route where "acme"`. Any further values are a checksum, after a tab.
 fn producer_for(relations: &BTreeSet<&str>, leading: &[(String, Value)]) -> String {
-    let checksum = |text: &str| format!("{:08x}", crc32c::crc32c(text.as_bytes()));
-    let at_most = |bytes, text: String| match text.len() <= bytes {
-        true => text,
-        false => text[..text.floor_char_boundary(bytes)].to_owned() + &checksum(&text),
-    };
     let names = Vec::from_iter(relations.iter().copied()).join(",");
     let Some(((_, first), rest)) = leading.split_first() else {
         return format!("replace:{}", at_most(NAMES_BYTES, names));
@@ -107,6 +116,22 @@ fn producer_for(relations: &BTreeSet<&str>, leading: &[(String, Value)]) -> Stri
         at_most(SCOPED_NAMES_BYTES, names),
         at_most(VALUE_BYTES, exact_json::to_string(first))
     )
+}
+
+/// What stands in for a producer in the hour of this time. It is dated at that hour's end, and so is not forgotten before.
+fn temporary_for(producer: &str, time: u128) -> String {
+    format!("{}~made~{}", at_most(STEM_BYTES, producer.into()), (time / HOUR + 1) * HOUR)
+}
+
+fn checksum(text: &str) -> String {
+    format!("{:08x}", crc32c::crc32c(text.as_bytes()))
+}
+
+fn at_most(bytes: usize, text: String) -> String {
+    match text.len() <= bytes {
+        true => text,
+        false => text[..text.floor_char_boundary(bytes)].to_owned() + &checksum(&text),
+    }
 }
 
 fn claim_of(relation: &str) -> String {
@@ -126,6 +151,17 @@ impl Producers<'_> {
         match (!state.continued).then(|| self.swap(producer, &state, Some(CLAIMING), true)).transpose() {
             Err(Error::Refused(why)) if why.code == ErrorCode::Forbidden => Ok(false),
             outcome => outcome.map(|_| true),
+        }
+    }
+
+    /// Keeps out what a temporary producer is about to write.
+    fn fence(&self, producer: &str) -> Result<(), Error> {
+        loop {
+            match self.state(producer).and_then(|it| Ok(it.seq == 0 || self.swap(producer, &it, None, false)?)) {
+                Ok(false) => {}
+                Err(Error::Refused(why)) if why.code == ErrorCode::ProducerForgotten => return Ok(()),
+                outcome => return outcome.map(drop),
+            }
         }
     }
 

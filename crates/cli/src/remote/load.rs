@@ -70,7 +70,7 @@ struct Input<'a> {
     leading: Row,
     /// What its rows come to in a write.
     bytes: u64,
-    /// The row that comes to most, with that size.
+    /// The row that takes most of a request's body, with that size.
     longest: Option<(usize, Row)>,
 }
 
@@ -94,7 +94,7 @@ impl Load {
         let (bytes, mut write_bytes) = (inputs.iter().map(|input| input.bytes).sum::<u64>(), WRITE_BYTES);
         loop {
             let sink = match self.replace {
-                true => begin_replacement(connect()?, &client, source, replaced, (bytes, write_bytes)),
+                true => begin_replacement(&connect, &client, source, replaced, (bytes, write_bytes)),
                 false => Sink::open(connect()?, source, &temporary_name("load", getrandom::u64()?))
                     .map(|sink| sink.with_writes(write_bytes, false))
                     .map_err(Into::into),
@@ -212,15 +212,16 @@ impl Load {
     /// Gives what its rows come to, and the longest.
     fn check(&self, input: &Input, bar: &ProgressBar) -> Result<(u64, Option<(usize, Row)>)> {
         let (columns, mut longest, mut bytes) = (input.columns(), None, 0);
-        let mut reader = input.reader(&columns, bar)?;
+        let (mut reader, json_columns) = (input.reader(&columns, bar)?, input.relation.json_columns());
         loop {
             let Some(row) = reader.next_row()?.map(|values| input.row(&values)) else { break };
             let checked = row.and_then(|row| {
                 ensure!(row.starts_with(&input.leading), "this row is not among those that --where replaces");
-                input.relation.check_size(&row).map(|()| (cutwater_feed::bytes_of(&row), row))
+                input.relation.check_size(&row).map(|()| row)
             });
-            let (size, row) = checked.with_context(|| format!("line {}", reader.line()))?;
-            bytes += size as u64;
+            let row = checked.with_context(|| format!("line {}", reader.line()))?;
+            bytes += cutwater_feed::bytes_of(&row) as u64;
+            let size = cutwater_feed::encoded_bytes_of(&row, &json_columns);
             longest = longest.filter(|&(most, _)| most >= size).or(Some((size, row)));
         }
         if matches!(input.origin, Origin::Pipe(_)) && reader.is_within_a_line() {
