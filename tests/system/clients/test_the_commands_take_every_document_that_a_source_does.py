@@ -14,8 +14,8 @@ from harness import Cluster, network
 @pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
 def test_the_commands_take_every_document_that_a_source_does(trigger, way):
     key, levels = ("$serde_json::private::RawValue", 128) if trigger else ("a", 100)
-    document = '{"%s":"1"}' % key if way == "preview" else "[" * levels + "]" * levels
-    body = '{"insert":{"item":[[1,%s]]}}' % document
+    document = f'{{"{key}":"1"}}' if way == "preview" else "[" * levels + "]" * levels
+    body = f'{{"insert":{{"item":[[1,{document}]]}}}}'
     with Cluster(network("item(id: number, d: json)")) as cluster:
         cluster.ok("source:db", "POST", "/v1/sources/db/transactions", body.encode())
         cluster.define({"log.json": body, "log.test": "case it is read\nwrite db log.json\n"})
