@@ -313,6 +313,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Each cut has a steady time](steady-time.md)
 - [Faults as values](faults-as-values.md)
 - [A tally that spills](a-tally-that-spills.md)
+- [Testing the fixes](testing-the-fixes.md)
 
 ## Bugs
 

@@ -18,6 +18,8 @@ use super::Cursor;
 const MAX_HELD: usize = 4;
 /// Beyond so many released ranges, or diffs, the earliest is forgotten. A replay is then held there again.
 const MAX_RELEASED: usize = 8;
+/// Beyond so many notices that others have replaced, the earliest is forgotten.
+const MAX_REPLACED: usize = 16;
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Holds {
@@ -25,6 +27,9 @@ pub(super) struct Holds {
     epoch: Option<Epoch>,
     /// In the order of their ends, and then of their beginnings.
     held: Vec<Held>,
+    /// Diffs that were held, each with its `passed_since`. Somebody may still be looking at the notice of one, and release its cursor.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    replaced: Vec<(CutRange, Cut)>,
     /// In order. No two of them touch.
     released: Vec<CutRange>,
     /// In the order of their releases.
@@ -40,6 +45,12 @@ struct Held {
     /// See [`Hold::passed_since`].
     passed_since: Cut,
     pins: Vec<Acknowledged>,
+}
+
+impl Held {
+    fn notice(&self) -> (CutRange, Cut) {
+        (self.diff, self.passed_since)
+    }
 }
 
 impl Holds {
@@ -87,8 +98,9 @@ impl Holds {
         let pins = same.map_or(cursors, |same| same.pins.clone());
         // Two with one end both stay, as a release may name no more than that.
         let stays = |other: CutRange| other != diff && (other.through == diff.through || !other.overlaps(diff));
-        self.held.retain(|held| !is_alone && stays(held.diff));
-        self.held.drain(..(self.held.len() + 1).saturating_sub(MAX_HELD));
+        let mut gone = Vec::from_iter(self.held.extract_if(.., |held| is_alone || !stays(held.diff)));
+        gone.extend(self.held.drain(..(self.held.len() + 1).saturating_sub(MAX_HELD)));
+        self.remember(gone.iter().filter(|held| held.diff != diff).map(Held::notice).collect());
         self.held.push(Held { diff, passed_since, pins });
         self.held.sort_by_key(|held| (held.diff.through, held.diff.after));
     }
@@ -99,16 +111,19 @@ impl Holds {
             return;
         }
         let last = CutRange { after: through.previous(), through };
-        let is_named = |held: &&Held| held.diff.through == through && after.is_none_or(|it| held.diff.after == it);
-        let named = self.held.iter().filter(is_named);
-        let named = Vec::from_iter(named.map(|held| (held.diff, held.passed_since)));
+        let is_named = |(diff, _): &(CutRange, Cut)| diff.through == through && after.is_none_or(|it| diff.after == it);
+        let mut named = Vec::from_iter(self.held.iter().map(Held::notice).filter(is_named));
+        let is_repeated = self.released_diffs.iter().any(|it| it.cuts().through == through);
+        if named.is_empty() && !is_repeated {
+            named.extend(self.replaced.iter().copied().rfind(is_named));
+        }
         let merged_into = self.held.iter().find(|held| held.diff.contains(last)).map(|held| held.passed_since);
         match (after, merged_into) {
             _ if !named.is_empty() => named.into_iter().for_each(|(diff, since)| self.add_released_diff(diff, since)),
             (Some(after), _) => self.add_released_diff(CutRange { after, through }, after),
             // A request that is repeated must let no more go than it did at first.
-            _ if self.released_diffs.iter().any(|it| it.cuts().through == through) => {}
-            // A later notice has taken the place of the one that is meant, of which only the end is known.
+            _ if is_repeated => {}
+            // The notice that is meant is forgotten, or was never noted, so only its end is known.
             (None, Some(since)) => self.add_released_diff(last, since),
             (None, None) => self.release_range(release),
         }
@@ -133,13 +148,21 @@ impl Holds {
     /// Forgets the held diffs up to an acknowledged cursor.
     pub(super) fn pass(&mut self, cursor: Cursor) {
         self.held.retain(|held| self.epoch.map(|epoch| (epoch, held.diff.through)) > Some(cursor));
+        self.replaced.retain(|(diff, _)| self.epoch.map(|epoch| (epoch, diff.through)) > Some(cursor));
         let pins = self.held.iter_mut().map(|held| &mut held.pins).chain([&mut self.released_pins]);
         pins.for_each(|pins| pins.retain(|pin| pin.cursor > cursor));
     }
 
     /// Forgets all held diffs. Readers note those again that are still too large.
     pub(super) fn forget_held(&mut self) {
+        self.remember(self.held.iter().map(Held::notice).collect());
         self.let_go(|_| true);
+    }
+
+    fn remember(&mut self, notices: Vec<(CutRange, Cut)>) {
+        self.replaced.retain(|notice| !notices.contains(notice));
+        self.replaced.extend(notices);
+        self.replaced.drain(..self.replaced.len().saturating_sub(MAX_REPLACED));
     }
 
     fn let_go(&mut self, goes: impl Fn(CutRange) -> bool) {
@@ -281,7 +304,33 @@ mod tests {
     fn a_diff_whose_notice_has_been_replaced_is_released_without_the_later_one_or_its_parts() {
         let replaced = || held(&[(5, 5, 7), (5, 5, 20)]);
         assert_eq!(release(&mut replaced(), Some(5), 7), [range(5, 7)]);
-        assert_eq!(release(&mut replaced(), None, 7), [range(5, 7), range(6, 7)]);
+        assert_eq!(release(&mut replaced(), None, 7), [range(5, 7)]);
+    }
+
+    #[test]
+    fn the_cursor_of_a_merged_diff_frees_no_part_that_has_taken_its_place() {
+        let holds = &mut held(&[(5, 5, 20), (9, 9, 10)]);
+        for _ in 0..2 {
+            assert_eq!(release(holds, None, 20), [range(5, 20)]);
+        }
+        assert_eq!(holds.first_held(), Some((EPOCH, range(9, 10))));
+    }
+
+    #[test]
+    fn the_cursor_of_a_diff_that_is_no_longer_noted_frees_only_that() {
+        let forgotten = &mut held(&[(9, 9, 10)]);
+        forgotten.forget_held();
+        let crowded_out = &mut held(&[(9, 9, 10), (11, 11, 12), (13, 13, 14), (15, 15, 16), (17, 17, 18)]);
+        for holds in [forgotten, crowded_out] {
+            assert_eq!(release(holds, None, 10), [range(9, 10)]);
+        }
+    }
+
+    #[test]
+    fn the_release_of_a_plain_diff_leaves_a_merged_one_with_its_end_held() {
+        let holds = &mut held(&[(2, 2, 20), (19, 19, 20)]);
+        assert_eq!(release(holds, Some(19), 20), [range(19, 20)]);
+        assert_eq!(holds.first_held(), Some((EPOCH, range(2, 20))));
     }
 
     #[test]
