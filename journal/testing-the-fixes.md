@@ -1,6 +1,6 @@
 # Testing the fixes of 0.9
 
-**The method.** Three independent tests began from the promises and the manual of 0.8.0, without the list of known bugs' fixes. They found 19 bugs: 1100 to 1104, 1110 to 1118, and 1120 to 1124. Each group of fixes was then tested by somebody who had not written it, for other triggers of the same kind. That found 44 more: 1160 to 1178, 1180 to 1197, 1200 to 1204, 1230 and 1231.
+**The method.** Three independent tests began from the promises and the manual of 0.8.0. They found 19 bugs: 1100 to 1104, 1110 to 1118, and 1120 to 1124. Each group of fixes was then tested by somebody who had not written it, for other triggers of the same kind. That found 44 more: 1160 to 1178, 1180 to 1197, 1200 to 1204, 1230 and 1231.
 
 **What that taught.** Many of the second lot were the same bug by another way in, and some were made by a fix. The fix of 1002 at first refused a stream whose query has no tenant in its answer, which broke the Postgres sink; the full suite caught that, and such a stream now waits instead. The fixes of the second lot have had no independent test of their own yet.
 
