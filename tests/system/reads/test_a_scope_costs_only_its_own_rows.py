@@ -2,9 +2,11 @@
 
 A relation has 100,000 rows of one account, region and kind. Hundreds of them are then named by four columns: in one
 write, in a write each, or in reads. What the log servers read meanwhile may come to a few times the relation.
+The same holds for a group of a few rows that are large, or that lie beside large ones.
 """
 
 import json
+import os
 import re
 from pathlib import Path
 
@@ -56,3 +58,20 @@ def test_a_scope_costs_only_its_own_rows(how):
         found = cluster.ok("source:s", "GET", RESOURCES)["rows"]
         assert sorted(found) == sorted(row(n, int(n < reloaded)) for n in range(ROWS))
         assert bytes_read(cluster) - before < 30 * size
+
+
+@pytest.mark.bug(1201)
+@pytest.mark.parametrize("large", ["the group", "its neighbours"])
+def test_a_scope_does_not_pay_for_a_few_large_rows(large):
+    with Cluster(FILES) as cluster:
+        rows = []
+        for n in range(16):
+            long = ["acme", "eu", "vm" if large == "the group" else "zone", os.urandom(100_000).hex(), 0]
+            rows += (pair := [long] if large == "the group" else [row(SCOPES + n, 0), long])
+            cluster.write("s", insert={"resource": pair})
+        before = bytes_read(cluster)
+        cluster.write("s", **reload(range(SCOPES)))
+
+        found = cluster.ok("source:s", "GET", RESOURCES)["rows"]
+        assert sorted(found) == sorted(rows + [row(n, 1) for n in range(SCOPES)])
+        assert bytes_read(cluster) - before < 30 * len(json.dumps(rows))

@@ -28,8 +28,9 @@ pub(crate) const ROWS_INDEXED_AT_ONCE: u64 = if IS_CRAMPED { 8 } else { 1 << 20 
 /// How many bits an entry has of the hash of each leading column. The row's id follows them. Nobody can find two values that
 /// collide by trying, and then have many rows read for a scope that has none.
 const HASH_BITS: [u32; 3] = [28, 32, 32];
-/// A group of no more rows than this is not refined.
+/// A group is not refined while it has no more than so many rows, whose blocks have no more than so many bytes.
 const SMALL_GROUP: usize = if IS_CRAMPED { 1 } else { 16 };
+const SMALL_GROUP_BYTES: usize = cutwater_runtime::kib(64);
 
 type Entry = u128;
 
@@ -114,7 +115,8 @@ impl Prefixes {
         let level = (columns - 1) / HASH_BITS.len();
         if self.refined.get(&(table, group)).is_none_or(|levels| !levels.contains(&level)) {
             let ids = Vec::from_iter(self.ids((table, 0), group, columns));
-            if level == 0 || ids.len() <= SMALL_GROUP {
+            let bytes = || ids.iter().map(|&id| segments.block_bytes(id)).sum::<usize>();
+            if level == 0 || ids.len() <= SMALL_GROUP && bytes() <= SMALL_GROUP_BYTES {
                 return Ok(ids);
             }
             let read = |id| Ok(entry(self.hash(row_in(segments.read(id)?), level), id));

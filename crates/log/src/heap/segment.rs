@@ -316,7 +316,7 @@ impl Segment {
         std::iter::from_fn(move || Some(self.run(next.take()?, bytes).inspect(|run| next = run.next)))
     }
 
-    fn span(&self, block: usize) -> Range<usize> {
+    pub(super) fn span(&self, block: usize) -> Range<usize> {
         let start = block.checked_sub(1).map_or(0, |before| self.ends[before] as usize);
         start..self.ends.get(block).map_or(self.size(), |&end| end as usize)
     }

@@ -196,6 +196,11 @@ impl Segments {
         Ok(id.record_in(&self.last_block.insert((id.block(), records)).1))
     }
 
+    /// How much has to be read for a row.
+    pub(super) fn block_bytes(&self, id: RowId) -> usize {
+        self.all[id.segment()].as_ref().expect("a segment that is in use").span(id.block().1).len()
+    }
+
     /// Keeps a row at hand if there is room and that takes no wait for the disk, which it otherwise asks. Returns whether it has.
     pub(super) fn prefetch(&mut self, id: RowId) -> bool {
         let block = id.block().1;
