@@ -21,7 +21,7 @@ A tenant's leads merge while no claim lies between them, and go when the floor h
 The engine judges as it did. If a query with a lead has failed, the task makes a second commit at that cut, a *reprieve*: the query is rebuilt, and the largest of those without a lead fail until the tenant fits.
 To have the engine rank by leads would save that rebuild, but it would have to stop for the registry wherever it fails a query. The reprieve also covers a failure for `work`, which a fork counts with another past.
 
-**What is left.** A fork needs no lead for a cut at which it has nothing to commit, since a query that does not run is not blamed. If two forks with different queries have served one cut, all of those are spared, and the tenant may be beyond its quota until it shrinks.
+**What is left.** A fork needs no lead for a cut at which it has nothing to commit, since a query that does not run is not blamed. The exception is the growth of a public view, so a fork [commits at each change](bugs/bug-1203-a-public-view-grew-where-a-fork-had-no-lead.md) of one that its tenant may pay for. If two forks with different queries have served one cut, all of those are spared, and the tenant may be beyond its quota until it shrinks.
 
 **What it costs.** A fork's diffs wait for a write to the registry, and so does a failure. Neither was timed.
 A view with more than its eight free indexes is no longer staged ahead, as a query could fail there with no commit for its reprieve.

@@ -98,6 +98,10 @@ impl PublicCache {
         charged(self.indexes.iter()) * INDEX_BYTES
     }
 
+    pub fn has_indexes(&self) -> bool {
+        !self.indexes.is_empty()
+    }
+
     /// The version that it comes to if it is to advance up to one.
     pub fn reachable(&self, version: u64) -> u64 {
         version.min(self.view.latest()).max(self.version)

@@ -51,6 +51,11 @@ impl Tenant {
         self.views.charged_caches().map(|(view, cache)| (view, size(cache))).collect()
     }
 
+    /// The public views that its queries search.
+    pub fn searched_public_views(&self) -> impl Iterator<Item = usize> {
+        self.views.indexed_public_views()
+    }
+
     /// Makes sure that the indexes of some public views may grow up to a version.
     fn afford_public_indexes(&mut self, views: &[usize], version: u64) {
         if views.is_empty() {

@@ -182,6 +182,11 @@ impl Views {
         self.caches.iter().map(|(&view, cache)| (view, &**cache)).filter(|(_, cache)| cache.index_bytes() > 0)
     }
 
+    /// The public views of which it holds any index, be that free or not.
+    pub fn indexed_public_views(&self) -> impl Iterator<Item = usize> {
+        self.caches.iter().filter(|(_, cache)| cache.has_indexes()).map(|(&view, _)| view)
+    }
+
     /// What the caches and the indexes of the views are charged, beside their symbols.
     pub fn charged_bytes(&self) -> usize {
         let indexes = self.surcharges.iter().map(|(&table, bytes)| self.store.tables[table as usize].present() * bytes);

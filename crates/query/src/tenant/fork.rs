@@ -34,6 +34,28 @@ pub(crate) struct Fork {
     pub(crate) is_dropped: bool,
 }
 
+/// What a fork knows of its tenant from the time when it was made.
+pub(super) struct Origin {
+    cut: Cut,
+    /// The views for whose indexes the tenant was charged, or may be once a suspended query resumes.
+    charged: BTreeSet<usize>,
+}
+
+impl Origin {
+    /// In place of a fork's [affordable sizes](Engine::affordable_sizes). Its tenant may have no room left, and then fails a query for any
+    /// growth of a public view whose index it is charged for. So the fork affords nothing there: it commits, and gets a lead, at each change.
+    pub(super) fn sure_sizes(&self, fork: &Tenant, engine: &Engine) -> Vec<(usize, usize)> {
+        // An index that is free here is charged there if the other queries have taken the free ones before it.
+        let has_later_reader = |view| {
+            let last = fork.views.get(&ViewId(view)).and_then(|state| state.readers.last());
+            last.is_some_and(|&(start, _)| start > self.cut)
+        };
+        let may_be_charged =
+            |&view: &usize| engine.has_charged_indexes(view) || self.charged.contains(&view) || has_later_reader(view);
+        engine.searched_public_views().filter(may_be_charged).map(|view| (view, 0)).collect()
+    }
+}
+
 impl Tenant {
     /// Whether a query reads any of these views, as far as it has been compiled.
     pub(crate) fn query_reads(&self, id: QueryId, views: &BTreeSet<ViewId>) -> bool {
@@ -62,6 +84,7 @@ impl Tenant {
     pub(crate) fn fork(&self, (engine, without): (Box<Engine>, BTreeSet<ViewId>), backlog: &mut Backlog) -> Fork {
         let mut fork = Tenant::with_engine(self.id.fork(), self.name.clone(), self.quotas, engine);
         fork.cut = self.cut.previous();
+        let mut charged = BTreeSet::from_iter(self.affordable_sizes.iter().map(|&(view, _)| view));
         for (&view, state) in self.views.iter().filter(|(view, _)| !without.contains(view)) {
             let copy = fork.view_state(view);
             (copy.rows, copy.pending) = (state.rows, state.pending);
@@ -82,9 +105,11 @@ impl Tenant {
                 fork.queries.entry(id).and_modify(|copy| copy.answer_bytes = query.answer_bytes);
                 for (&view, _) in self.views.iter().filter(|(_, it)| it.readers.contains(&(query.registered, id))) {
                     fork.view_state(view).readers.insert((start, id));
+                    charged.insert(view.0);
                 }
             }
         }
+        fork.origin = Some(Box::new(Origin { cut: self.cut, charged }));
         fork.left_out = self.queries.keys().copied().filter(|id| !fork.queries.contains_key(id)).collect();
         Fork { tenant: fork, without, led: self.cut, is_dropped: false }
     }

@@ -116,6 +116,8 @@ pub(crate) struct Tenant {
     public_cuts: Option<(Cut, Cut)>,
     /// Its entries among the payers of public views.
     affordable_sizes: Vec<(usize, usize)>,
+    /// If it is a fork.
+    origin: Option<Box<fork::Origin>>,
     /// Whether it is in the scheduler's run queue.
     pub(crate) is_scheduled: bool,
     /// The stream and the cut for which the scheduler has it waiting.
@@ -204,6 +206,7 @@ impl Tenant {
             trim: None,
             public_cuts: None,
             affordable_sizes: Vec::new(),
+            origin: None,
             is_scheduled: false,
             waits_for: None,
             to_fork: None,

@@ -56,7 +56,8 @@ impl Tenant {
         }
         let Task { engine, input, mut output, .. } = task;
         self.advance_public_cuts(&output, backlog);
-        self.set_affordable_sizes(engine.affordable_sizes(), output.reached, backlog);
+        let sizes = self.origin.as_ref().map_or_else(|| engine.affordable_sizes(), |it| it.sure_sizes(self, &engine));
+        self.set_affordable_sizes(sizes, output.reached, backlog);
         self.usage = engine.usage();
         self.state.end(engine);
         self.lists = input.lists;
