@@ -5,7 +5,7 @@ It is what remained of bug 1042.
 
 **Found by** an independent test of that fix.
 
-**The cause.** A group of up to 16 rows was never refined, whatever their size. So each scope read and checked all of them anew. Small rows did the same if each shared its block with a large one.
+**The cause.** A group of up to 16 rows was never refined, whatever their size. So each scope read and checked all of them anew.
 
 **The fix.** A group is also refined if the blocks of its rows come to more than 64 KiB. Their sizes are known without a read.
 

@@ -2,7 +2,8 @@
 
 `steady` reads a program, whose copies are paused, and grows unseen. `alarm` goes on, and pays for an index of a public
 view. That view gains rows that nobody searches for, and then one that `alarm` does. Its reader acknowledges that diff.
-The program goes on. Whichever query fails is given room again, and the reader resumes.
+The program goes on. Whichever query fails is given room again, and the reader resumes. If `alarm` is registered only
+during the lag, it gets no such row, and its reader acknowledges the progress.
 """
 
 import signal
@@ -52,9 +53,10 @@ def test_a_cursor_of_a_lag_stands_though_a_public_view_has_grown(index):
                 pause_program(signal.SIGSTOP)
                 assert is_served(cluster, cluster.write("s", insert=growth), "alarm")
             for first in range(20_000, 26_000, 1000):
-                cluster.write("s", insert={"pub": [[x, 0, 0] for x in range(first, first + 1000)]})
-            time.sleep(1)
-            position = cluster.write("s", insert={"pub": [[1, 8, 7]]})
+                position = cluster.write("s", insert={"pub": [[x, 0, 0] for x in range(first, first + 1000)]})
+            if not is_late:
+                time.sleep(1)
+                position = cluster.write("s", insert={"pub": [[1, 8, 7]]})
             cursor = next(id for _, id, it in events(response) if id and it["positions"]["s"] >= position)
             cluster.ok("tenant:t", "POST", "/v1/acks", {"queries": ["alarm"], "cursor": cursor})
         pause_program(signal.SIGCONT)

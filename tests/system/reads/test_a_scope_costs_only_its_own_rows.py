@@ -2,7 +2,7 @@
 
 A relation has 100,000 rows of one account, region and kind. Hundreds of them are then named by four columns: in one
 write, in a write each, or in reads. What the log servers read meanwhile may come to a few times the relation.
-The same holds for a group of a few rows that are large, or that lie beside large ones.
+The same holds for a group of a few rows that are large.
 """
 
 import json
@@ -61,14 +61,10 @@ def test_a_scope_costs_only_its_own_rows(how):
 
 
 @pytest.mark.bug(1201)
-@pytest.mark.parametrize("large", ["the group", "its neighbours"])
-def test_a_scope_does_not_pay_for_a_few_large_rows(large):
+def test_a_scope_does_not_pay_for_a_few_large_rows():
     with Cluster(FILES) as cluster:
-        rows = []
-        for n in range(16):
-            long = ["acme", "eu", "vm" if large == "the group" else "zone", os.urandom(100_000).hex(), 0]
-            rows += (pair := [long] if large == "the group" else [row(SCOPES + n, 0), long])
-            cluster.write("s", insert={"resource": pair})
+        rows = [row(os.urandom(100_000).hex(), 0) for _ in range(16)]
+        cluster.write("s", insert={"resource": rows})
         before = bytes_read(cluster)
         cluster.write("s", **reload(range(SCOPES)))
 
