@@ -2,9 +2,11 @@
 
 A relation has 100,000 rows of one account, region and kind. Hundreds of them are then named by four columns: in one
 write, in a write each, or in reads. What the log servers read meanwhile may come to a few times the relation.
+The same holds for a group of a few rows that are large.
 """
 
 import json
+import os
 import re
 from pathlib import Path
 
@@ -56,3 +58,16 @@ def test_a_scope_costs_only_its_own_rows(how):
         found = cluster.ok("source:s", "GET", RESOURCES)["rows"]
         assert sorted(found) == sorted(row(n, int(n < reloaded)) for n in range(ROWS))
         assert bytes_read(cluster) - before < 30 * size
+
+
+@pytest.mark.bug(1201)
+def test_a_scope_does_not_pay_for_a_few_large_rows():
+    with Cluster(FILES) as cluster:
+        rows = [row(os.urandom(100_000).hex(), 0) for _ in range(16)]
+        cluster.write("s", insert={"resource": rows})
+        before = bytes_read(cluster)
+        cluster.write("s", **reload(range(SCOPES)))
+
+        found = cluster.ok("source:s", "GET", RESOURCES)["rows"]
+        assert sorted(found) == sorted(rows + [row(n, 1) for n in range(SCOPES)])
+        assert bytes_read(cluster) - before < 30 * len(json.dumps(rows))
