@@ -55,6 +55,8 @@ pub(crate) struct Aggregate {
     /// Of a `count` or `sum`, the numbers of the body's ranges of which several may fit. Ways that differ only in those are one.
     pub existential: BTreeSet<Variable>,
     pub purpose: Purpose,
+    /// Of one that is caught, the variable whose fault includes those of its keys and its target, if they can have any.
+    pub whole_fault: Option<Variable>,
     pub span: Span,
 }
 
@@ -162,8 +164,20 @@ impl Aggregate {
     /// `result = count : { body }`, without a group yet.
     pub fn count(result: Variable, body: Vec<Literal>, purpose: Purpose, span: Span) -> Aggregate {
         let (summary, target) = (Summary::Count, Expression::number(1, span));
-        let (group, witnesses, existential) = Default::default();
-        Aggregate { result, kind: Type::Number, summary, target, body, group, witnesses, existential, purpose, span }
+        let (group, witnesses, existential, whole_fault) = Default::default();
+        Aggregate {
+            result,
+            kind: Type::Number,
+            summary,
+            target,
+            body,
+            group,
+            witnesses,
+            existential,
+            purpose,
+            whole_fault,
+            span,
+        }
     }
 
     /// The variables outside it to which it gives values: its result, its witnesses and its fault.
@@ -178,7 +192,7 @@ impl Aggregate {
 
     /// Whether an explanation shows it: it is written, and has a value.
     pub fn is_premise(&self, is_zero: impl FnOnce(Variable) -> bool) -> bool {
-        self.purpose != Purpose::Faults && self.fault().is_none_or(is_zero)
+        self.purpose != Purpose::Faults && self.whole_fault.or(self.fault()).is_none_or(is_zero)
     }
 
     /// The number that says why a group has no value.

@@ -118,7 +118,7 @@ fn lift_keys(aggregate: &mut Aggregate, names: &mut Vec<Name<'_>>) -> Vec<Litera
     }
     if let Some(whole) = caught.filter(|_| !faults.is_empty()) {
         let own = fresh(aggregate.span);
-        aggregate.purpose = Purpose::Caught(own);
+        (aggregate.purpose, aggregate.whole_fault) = (Purpose::Caught(own), Some(whole));
         faults.push(Expression::of(own, aggregate.span));
         equations.extend(faults::first_of(faults).map(|first| Literal::define(whole, first)));
     }
