@@ -70,6 +70,7 @@ impl Cases<'_> {
         if !faults.is_empty() {
             let own = self.fresh(Type::Number);
             aggregate.purpose = Purpose::Caught(own);
+            aggregate.whole_fault.get_or_insert(whole);
             faults.push(Expression::of(own, span));
             literals.extend(first_of(faults).map(|first| Literal::define(whole, first)));
         }

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_plan::{Constant, Extreme, RelationId, Subsumption, Test, Variable, clock};
+use cutwater_plan::{Constant, Extreme, RelationId, Subsumption, Test, Variable, clock, value::Fault};
 use cutwater_rows::Value;
 
 use super::{
@@ -43,8 +43,8 @@ struct Walk<'a> {
     obstacles: Vec<Premise<'a>>,
     seen: BTreeSet<Premise<'a>>,
     examples: BTreeMap<String, usize>,
-    /// The aggregates that have been looked into, each with the values that it was given.
-    aggregates: BTreeSet<(Variable, Vec<Option<Constant>>)>,
+    /// The aggregates that have been looked into, each with the values that it was given, and its whole fault.
+    aggregates: BTreeSet<(Variable, Vec<Option<Constant>>, i64)>,
     /// The variables that are written once. Any value will do for them.
     unused: BTreeSet<Variable>,
     choices: usize,
@@ -228,9 +228,19 @@ impl<'a> Prover<'a> {
         };
         self.search.allowance.spend(ties().count() * (1 + given.len()))?;
         let extended = Vec::from_iter(ties().filter_map(|(outcome, tie)| extend(instance.clone(), (&**outcome, tie))));
+        let fault = match (aggregate.whole_fault, extended.first()) {
+            (Some(fault), Some(extended)) => self.compute_fault(fault, &mut extended.clone())?,
+            _ => 0,
+        };
+        // A key has no value, whatever rows there are.
+        if ![0, Fault::Overflow as i64, aggregate.lack()].contains(&fault) {
+            return Ok(extended);
+        }
         let shared = aggregate.group.iter().copied().chain(aggregate.results());
         let key = Vec::from_iter(shared.map(|it| given[it.0].as_ref().map(|datum| constant(datum.value()))));
-        if !extended.is_empty() && key.iter().all(Option::is_some) || !walk.aggregates.insert((aggregate.result, key)) {
+        if !extended.is_empty() && key.iter().all(Option::is_some)
+            || !walk.aggregates.insert((aggregate.result, key, fault))
+        {
             return Ok(extended);
         }
         let (mut body, wanted) = (Instance::new(&aggregate.body, given.clone()), given[aggregate.result.0].clone());
@@ -246,17 +256,51 @@ impl<'a> Prover<'a> {
         aggregate.results().for_each(|result| free.bindings[result.0] = None);
         let actual = ties()
             .next()
-            .filter(|(outcome, _)| !outcome.is_lacking && aggregate.purpose != Purpose::Faults)
+            .filter(|(outcome, _)| !outcome.is_lacking && fault == 0 && aggregate.purpose != Purpose::Faults)
             .and_then(|(outcome, tie)| extend(free, (&**outcome, tie)));
         if let Some(actual) = actual.filter(|_| !selects || has_way) {
             let kind = if selects && extended.is_empty() { Premise::Outranked } else { Premise::Aggregate };
             self.note(walk, |it| Ok(Some(kind(it.sum_up(aggregate, &actual.bindings)?))))?;
         }
         if extended.is_empty() && (!selects || !may_hold) {
-            let values = [outcome.as_ref().map(|it| it.result.clone()), wanted];
+            let values = match aggregate.purpose {
+                Purpose::Faults => vec![None],
+                _ => vec![outcome.as_ref().map(|it| it.result.clone()), wanted],
+            };
             self.note(walk, |it| Ok(Some(Premise::FailedTest(it.text(aggregate.span).into(), it.copy_all(values)?))))?;
         }
         Ok(extended)
+    }
+
+    /// Gives a fault its number ahead of its turn, by the equations and counts that the checker has made up for it.
+    fn compute_fault(&mut self, fault: Variable, instance: &mut Instance<'a>) -> Result<i64, OverLimit> {
+        let defines = |condition: &Condition<'a>| match *condition {
+            Condition::Literal(Literal::Test(Test::Equal, [defined, _])) => defined.variable() == Some(fault),
+            Condition::Literal(Literal::Aggregate(count)) => count.result == fault,
+            _ => false,
+        };
+        let at = instance.open.iter().position(defines).filter(|_| instance.bindings[fault.0].is_none());
+        match at.map(|at| instance.open.remove(at)) {
+            Some(Condition::Literal(Literal::Test(_, [_, value]))) => {
+                let mut parts = Vec::new();
+                value.visit_variables(&mut |part| parts.push(part));
+                for part in parts {
+                    self.compute_fault(part, instance)?;
+                }
+                if instance.knows(value) {
+                    instance.bindings[fault.0] = self.search.evaluate(value, &instance.bindings)?;
+                }
+            }
+            Some(Condition::Literal(Literal::Aggregate(count))) => {
+                instance.bindings[fault.0] =
+                    self.search.aggregate(count, &instance.bindings)?.map(|it| it.result.clone());
+            }
+            _ => {}
+        }
+        Ok(match instance.bindings[fault.0].as_ref().map(Datum::value) {
+            Some(Value::Number(number)) => number,
+            _ => 0,
+        })
     }
 
     /// Describes a condition that fails, or an atom that could have further rows.
