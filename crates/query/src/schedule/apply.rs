@@ -251,7 +251,7 @@ impl Tenants {
         let tenant = Tenant::new(
             id,
             text.into(),
-            self.revisions.highest_quotas(text, self.former_quotas.as_ref()),
+            self.revisions.highest_quotas(text, self.catalog.former_quotas()),
             Parallelism::new(self.limits.large_step_work),
         );
         self.next_id += 1;

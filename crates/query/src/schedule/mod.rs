@@ -34,7 +34,7 @@ use cutwater_history::{History, Kept};
 use cutwater_protocol::{Cut, QueryId};
 use cutwater_rows::Changes;
 use cutwater_runtime::{IS_CRAMPED, Instant, Io, deferral::Deferral};
-use cutwater_topology::{Catalog, Limits, QuotaTable, ViewId};
+use cutwater_topology::{Catalog, Limits, ViewId};
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
 
@@ -63,8 +63,8 @@ const IN_STEP: Duration = Duration::from_millis(200);
 pub(crate) struct Tenants {
     limits: Limits,
     pub(crate) revisions: Revisions,
-    /// The highest quotas of the revisions that have been replaced. A tenant starts with those, which its engine remembers.
-    former_quotas: Option<QuotaTable>,
+    /// The latest, for what it remembers of the revisions that have been replaced.
+    pub(crate) catalog: Arc<Catalog>,
     /// That of the last query to be registered.
     compiler: Option<Arc<Compiler>>,
     pub(crate) backlog: Backlog,
@@ -95,7 +95,7 @@ pub(crate) struct Tenants {
 }
 
 impl Tenants {
-    pub(crate) fn new(io: &mut dyn Io, catalog: &Catalog, cores: usize) -> Self {
+    pub(crate) fn new(io: &mut dyn Io, catalog: &Arc<Catalog>, cores: usize) -> Self {
         let limits = catalog.network().limits;
         Tenants {
             backlog: Backlog::new(io.disk(), limits),
@@ -104,7 +104,7 @@ impl Tenants {
             pool: WorkerPool::new(cores, limits.evaluator_threads),
             limits,
             revisions: Revisions::new(Cut(0), catalog.present().clone()),
-            former_quotas: catalog.former_quotas().cloned(),
+            catalog: catalog.clone(),
             passed: Cut(0),
             compiler: None,
             events: Vec::new(),
@@ -124,8 +124,8 @@ impl Tenants {
     }
 
     /// Takes a later catalog.
-    pub(crate) fn reconfigure(&mut self, catalog: &Catalog) {
-        self.former_quotas = catalog.former_quotas().cloned();
+    pub(crate) fn reconfigure(&mut self, catalog: &Arc<Catalog>) {
+        self.catalog = catalog.clone();
     }
 
     /// The tenant of this name, if it has any rows or queries.
@@ -358,7 +358,7 @@ impl Tenants {
         }
         tenant.end_due(&self.backlog, &mut self.history, &mut self.events);
         tenant.end_departures(&self.backlog);
-        tenant.follow_quotas(&self.revisions, self.former_quotas.as_ref(), &self.backlog);
+        tenant.follow_quotas(&self.revisions, self.catalog.former_quotas(), &self.backlog);
         if !id.is_fork() {
             self.upkeep.note(tenant);
         }
