@@ -36,9 +36,9 @@ mod withheld;
 
 pub use balance::{Balancer, Placed};
 pub use catalog::{
-    Arrival, Catalog, CatalogStamp, HasFacts, HostChange, HostError, LogMove, LogPlaces, LogSet, Outcome, Place,
-    ProviderLead, Reconfigure, Revision, RevisionId, Revocations, Revoked, Span, StageError, StageOptions, Staged,
-    TooManyRevocations,
+    Arrival, Catalog, CatalogStamp, Correction, HasFacts, HostChange, HostError, LogMove, LogPlaces, LogSet, Outcome,
+    Place, ProviderLead, Reconfigure, Revision, RevisionId, Revocations, Revoked, Span, StageError, StageOptions,
+    Staged, TooManyRevocations,
 };
 pub use cut::{Cut, Epoch, Position};
 pub use definition::{Definition, LoadError};

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use cutwater_datalog::{Diagnostics, ambiguity, earlier, provenance::Rules};
+use cutwater_datalog::{Diagnostics, ambiguity, provenance::Rules};
 use cutwater_plan::{Column, Constant, Plan, Relation, RelationId, preserved::Preserved};
 use serde::{Deserialize, Serialize};
 
@@ -97,23 +97,6 @@ impl Network {
         let is_lost = |id: &ViewId| !next.views.contains_key(id);
         let may_name_one = self.views.versions().any(|(id, view)| is_lost(&id) && text.contains(&view.name));
         may_name_one.then(|| self.views_named_in(text, is_operator))?.into_iter().find(is_lost)
-    }
-
-    /// Whether a query, or any program that it depends on, `has` a certain form, which [`earlier`] releases read otherwise.
-    pub fn depends_on_form(&self, text: &str, is_operator: bool, has: fn(&Plan) -> bool) -> bool {
-        let is_behind = |from: &[Output], programs: &BTreeSet<ProgramId>| {
-            from.iter().any(|output| matches!(output.publisher, Publisher::Program(id) if programs.contains(&id)))
-        };
-        let mut programs = BTreeSet::new();
-        for (&id, program) in &self.programs {
-            if has(&program.plan) || program.inputs.iter().any(|(_, from)| is_behind(from, &programs)) {
-                programs.insert(id);
-            }
-        }
-        (earlier::may_have_changed(text) || !programs.is_empty())
-            && self.compile_query(text, is_operator).is_ok_and(|(plan, views)| {
-                has(&plan) || views.iter().any(|view| is_behind(&self.views[view].from, &programs))
-            })
     }
 
     /// As [`Network::compile_query`], for a query that is not registered yet, which must have no [`ambiguity`].

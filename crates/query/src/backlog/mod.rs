@@ -15,12 +15,11 @@ use std::{
     sync::Arc,
 };
 
-use cutwater_plan::Plan;
 use cutwater_protocol::{Cut, StreamGaps};
 use cutwater_rows::Changes;
 use cutwater_runtime::{Disk, Io, Job};
 use cutwater_tenant::{Pin, PublicView};
-use cutwater_topology::{Limits, ViewId};
+use cutwater_topology::{Correction, Limits, ViewId};
 use foldhash::HashMap;
 
 pub(crate) use self::{
@@ -86,16 +85,13 @@ pub(crate) struct PublicBacklog {
     pub(crate) payers: BTreeSet<(usize, TenantId)>,
 }
 
-/// The last cut that was served with another meaning of some form, and whether a plan has that form.
-type ChangeOfMeaning = (Option<Cut>, fn(&Plan) -> bool);
-
 impl Backlog {
-    /// The earliest comes first.
-    pub(crate) fn changes_of_meaning(&self) -> [ChangeOfMeaning; 3] {
+    /// Each correction, after the last cut that was served without it. The earliest comes first.
+    pub(crate) fn changes_of_meaning(&self) -> [(Option<Cut>, Correction); 3] {
         [
-            (self.last_earlier, |plan| plan.negates_range),
-            (self.last_before_11, |plan| plan.counts_range),
-            (self.last_before_13, |plan| plan.changed_in_13),
+            (self.last_earlier, Correction::NegatedRange),
+            (self.last_before_11, Correction::CountedRange),
+            (self.last_before_13, Correction::Expressions),
         ]
     }
 

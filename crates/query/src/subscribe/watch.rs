@@ -213,11 +213,13 @@ impl Watch {
         let may_read = span.until.is_none_or(|until| until <= reached.next());
         let (from, is_cursor) =
             if let Start::After(cursor) = subscription.start { (cursor, true) } else { (reached.max(first), false) };
-        // A subscriber at such a cut has rows that no diff leads on from. So no new one is left there.
-        for (last, has) in tenants.backlog.changes_of_meaning() {
+        // A subscriber at such a cut has rows that no diff leads on from, or may have applied later diffs that are not sent
+        // again. So no new one is left there.
+        for (last, correction) in tenants.backlog.changes_of_meaning() {
             if let Some(last) = last.filter(|&last| from <= last)
-                && let Some(query) =
-                    queries.iter().position(|it| it.is_reinterpreted(&tenants.revisions.at(from).network, has))
+                && let Some(query) = queries
+                    .iter()
+                    .position(|it| it.is_reinterpreted(&tenants.catalog, correction, subscription.epoch, [from, last]))
             {
                 match last {
                     Cut(u64::MAX) => return Ok(Admission::Defer),

@@ -4,11 +4,10 @@
 use std::{collections::BTreeMap, sync::Weak};
 
 use cutwater_log_client::registry::QueryAttribute;
-use cutwater_plan::Plan;
 use cutwater_protocol::{Behind, Cut, SourcePositions, Tenants};
 use cutwater_rows::{Changes, Sign};
 use cutwater_runtime::decode;
-use cutwater_topology::Network;
+use cutwater_topology::{Catalog, Correction, Epoch};
 
 use super::{
     behind::{GapNote, split_prefix},
@@ -95,11 +94,17 @@ impl Saved {
 }
 
 impl Query {
-    /// Whether an earlier release gave it other answers in a network, because of a form that a plan `has`.
-    pub(crate) fn is_reinterpreted(&self, network: &Network, has: fn(&Plan) -> bool) -> bool {
-        self.text
-            .as_ref()
-            .is_some_and(|text| network.depends_on_form(&text.rules.join(), text.compiler.is_operator, has))
+    /// Whether a correction changes its answer at any cut from the first of two through the second.
+    pub(crate) fn is_reinterpreted(
+        &self,
+        catalog: &Catalog,
+        correction: Correction,
+        epoch: Epoch,
+        cuts: [Cut; 2],
+    ) -> bool {
+        self.text.as_ref().is_some_and(|text| {
+            catalog.is_reinterpreted((&text.rules.join(), text.compiler.is_operator), correction, epoch, cuts)
+        })
     }
 
     /// The evaluator has [started late](crate::shortage). The answers from this cut on are to be had as if their diffs had been trimmed.

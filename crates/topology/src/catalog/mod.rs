@@ -13,6 +13,7 @@
 //!
 //! The id of a source, a relation, a program's version, a view, a node or a revision is never used for another.
 
+mod corrections;
 mod digests;
 mod extension;
 mod fencing;
@@ -35,8 +36,12 @@ use std::{
 use cutwater_runtime::{Build, Fatal, Io, NodeId, Role};
 use serde::{Deserialize, Serialize};
 
-use self::numbering::{NextIds, SourceTable};
+use self::{
+    corrections::CorrectedView,
+    numbering::{NextIds, SourceTable},
+};
 pub use self::{
+    corrections::Correction,
     fencing::CatalogStamp,
     hosts::{HostChange, HostError},
     logs::{Arrival, LogMove, LogPlaces, LogSet, Place},
@@ -149,6 +154,9 @@ struct Past {
     /// The sources whose logs have yet to record the fence of a commit, each with that commit's version.
     #[serde(default)]
     unfenced: Vec<(SourceId, u64)>,
+    /// The views that were behind a corrected form in the revisions that have been dropped.
+    #[serde(default)]
+    corrected: Vec<CorrectedView>,
 }
 
 /// One numbered network.
@@ -261,6 +269,7 @@ impl Catalog {
             previous: None,
             restaged: VecDeque::new(),
             unfenced: Vec::new(),
+            corrected: Vec::new(),
             definitions: [network.definition.digest()].into(),
             outcomes: VecDeque::new(),
             is_restored: false,
@@ -578,6 +587,7 @@ impl Catalog {
         let at_floor = self.revisions.iter().rposition(|revision| revision.in_force_at.is_some_and(|at| at <= floor));
         let oldest = at_floor.filter(|&oldest| oldest > 0)?;
         let mut next = self.next();
+        next.past.corrected = self.corrected_without(oldest);
         next.past.definitions.extend(next.revisions.drain(..oldest).map(|revision| revision.network.digest()));
         next.drop_unused_nodes();
         Some(next)

@@ -72,6 +72,7 @@ impl Catalog {
             gateway_homes: _,
             restaged: _,
             unfenced: _,
+            corrected: _,
             memory: _,
         } = past;
         let Network { definition, quotas: present_quotas, .. } = &**latest.network();

@@ -38,6 +38,7 @@ impl Catalog {
         next.past.gateway_homes.clear();
         next.past.restaged.clear();
         next.past.unfenced.clear();
+        next.past.corrected.clear();
         next.leaving.clear();
         next.builds.clear();
         next.retention = None;
