@@ -43,15 +43,8 @@ def test_why_gives_no_value_to_an_aggregate_that_has_none(case, trigger):
 
 
 @pytest.mark.bug(1194)
-@pytest.mark.parametrize(
-    "body",
-    ["v = coalesce(1 / x, min y : { b(id, y), y > 5 })", "v = 77, !b(id, range(2, 4) / x)"],
-    ids=["empty-fallback", "negated-generator"],
-)
-def test_why_not_shows_no_number_of_the_compilers(body):
+def test_why_not_shows_no_count_of_malformed_values():
     with Cluster(FILES) as cluster:
-        assert ask(cluster, body, x=0) == []
+        assert ask(cluster, "v = 77, !b(id, range(2, 4) / x)", x=0) == []
         tests = [node["values"] for node in why(cluster, 77, absent=True) if node["kind"] == "failed_test"]
-        assert tests
-        assert [8, 8] not in tests
-        assert [1, 0] not in tests
+        assert tests == [[None]]

@@ -18,7 +18,12 @@ HEAD = ".input vm .decl o(id: symbol) .output o\no(id) :- vm(id, d), "
 PLAIN = HEAD + 'json_value(d, "/Tags") = "{}".\n'
 # 0.8.0 also derives the machine whose document is malformed.
 CORRECTED = HEAD + '"Owner" != json_keys(d, "/Tags").\n'
-PROGRAMS = {"always": (CORRECTED,) * 2, "first": (CORRECTED, PLAIN), "second": (PLAIN, CORRECTED), "never": (PLAIN,) * 2}
+PROGRAMS = {
+    "always": (CORRECTED,) * 2,
+    "first": (CORRECTED, PLAIN),
+    "second": (PLAIN, CORRECTED),
+    "never": (PLAIN,) * 2,
+}
 MACHINES = [["has", '{"Tags":{"Owner":"ann"}}'], ["lacks", '{"Tags":{}}'], ["cut-off", '{"Tags":{"Ow']]
 
 NETWORK = "[sources.s]\nschema = 's.dl'\n"
