@@ -1,4 +1,4 @@
-"""A cursor from before the upgrade is gone just if a corrected rule was behind its query between the cursor and the upgrade.
+"""A cursor from before the upgrade is gone if its query has had a corrected rule between the two, and only then.
 
 Under 0.8.0 each query is acknowledged, and then a revision comes. Its name says in which of the two revisions its
 program has such a rule.
