@@ -225,7 +225,8 @@ impl RunNode {
             }
             NodeKind::Query { .. } => {
                 let evaluator = QueryEvaluator::new(&mut process, catalog, me)?;
-                Box::new(evaluator.gauged_by(&mut process, memory::of_process)?.fetching_from_a_twin(&mut process))
+                let gauge = memory::gauge(&data.node_dir(&self.name));
+                Box::new(evaluator.gauged_by(&mut process, gauge)?.fetching_from_a_twin(&mut process))
             }
             NodeKind::Examiner => {
                 let capacity = Capacity { spare: || Some(memory::of_process()?.spare), evaluation: memory_for_rows() };

@@ -73,7 +73,7 @@ use self::{
 };
 use crate::backlog::Upstream;
 
-pub use self::shortage::{Gauge, Memory};
+pub use self::shortage::{Gauge, Memory, Reading};
 
 /// A report truncates a tenant's name to this length. A name that comes from rows can be as long as any symbol.
 const REPORTED_NAME_BYTES: usize = 256;
@@ -178,8 +178,8 @@ impl QueryEvaluator {
 
     /// The same evaluator, which watches its memory, and starts late if earlier processes have had too little.
     pub fn gauged_by(mut self, io: &mut dyn Io, gauge: Gauge) -> Result<Self, Fatal> {
-        self.shortage = Shortage::new(gauge);
-        if self.shortage.calls_for_late_start(&*io.disk())? {
+        self.shortage = Shortage::recover(gauge, &*io.disk())?;
+        if self.shortage.calls_for_late_start() {
             tracing::warn!(
                 "starts at the latest cut, as it has ended short of memory each time before it had caught up"
             );

@@ -12,7 +12,7 @@ use cutwater_protocol::{
     report::Report,
     watch::{Heartbeat, PIECE_BYTES, Request, Start, Subscription, WatchId, Watermark},
 };
-use cutwater_query::{Memory, QueryEvaluator};
+use cutwater_query::{QueryEvaluator, Reading};
 use cutwater_registry::Registry;
 use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Value};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode, simulated::World};
@@ -53,7 +53,7 @@ const QUIET: Duration = Duration::from_secs(3);
 
 thread_local! {
     /// What the evaluators find of their memory, if they start while this is set.
-    pub static MEMORY: Cell<Option<Memory>> = const { Cell::new(None) };
+    pub static MEMORY: Cell<Option<Reading>> = const { Cell::new(None) };
 }
 
 /// As in a cut log, a branch begins just after the epoch's first cut.

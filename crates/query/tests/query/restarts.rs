@@ -6,7 +6,7 @@ use cutwater_protocol::{
     Cut, QueryId,
     watch::{Start, Subscription},
 };
-use cutwater_query::Memory;
+use cutwater_query::{Memory, Reading};
 use cutwater_runtime::simulated::Image;
 use cutwater_topology::Quotas;
 
@@ -128,29 +128,33 @@ fn a_cursor_outlasts_a_restart_though_diffs_beyond_the_manifest_have_been_trimme
     harness.settle().cut().expect(watch, &["accepted", "merged 7 +0:b +0:c"]);
 }
 
+const OUT_OF_MEMORY: [u64; 5] = [0, 0, 1, 1, 2];
+
 /// An evaluator whose next cut is a storm ends twice with this memory, and then starts with a `whole` of so much. By then the storm has been
-/// undone, and a second query has been registered.
-fn after_two_ends(memory: Memory, whole: u64) -> (Harness, [QueryId; 2]) {
+/// undone, and a second query has been registered. `ends` are the counts of ends for lack of memory: as each of the two starts and as it ends, and then at the last start.
+fn after_two_ends(memory: Memory, whole: u64, ends: [u64; 5]) -> (Harness, [QueryId; 2]) {
     let (mut harness, query) = stopped();
     harness.write(TAGS, "+ann:d +ann:storm").cut();
-    MEMORY.set(Some(memory));
     // A view that lags keeps it from catching up.
     harness.hold(LINKS).cut().set_tip();
-    for _ in 0..2 {
+    for &[first, last] in ends.as_chunks().0 {
+        MEMORY.set(Some(Reading { memory, ends: first }));
         harness.restart(COPIES[0]);
+        harness.settle();
+        MEMORY.set(Some(Reading { memory, ends: last }));
         harness.settle();
     }
     harness.world.pause(COPIES[0]);
     let younger = harness.register("ann", "tags(_, x), x != \"c\"");
     harness.cut().write(TAGS, "-ann:storm").cut().release(LINKS);
-    MEMORY.set(Some(Memory { used: 1, spare: whole - 1 }));
+    MEMORY.set(Some(Reading { memory: Memory { used: 1, spare: whole - 1 }, ends: ends[4] }));
     harness.restart(COPIES[0]);
     (harness, [query, younger])
 }
 
 #[test]
 fn an_evaluator_that_keeps_ending_short_of_memory_passes_over_the_cause_and_keeps_its_cursors() {
-    let (mut harness, [query, younger]) = after_two_ends(Memory { used: 90, spare: 10 }, 100);
+    let (mut harness, [query, younger]) = after_two_ends(Memory { used: 90, spare: 10 }, 100, OUT_OF_MEMORY);
     for _ in 0..2 {
         let cursors = [(query, 4), (younger, 8)];
         let [older, younger] = cursors.map(|(query, cut)| harness.watch("ann", &[query], Start::After(Cut(cut))));
@@ -167,8 +171,11 @@ fn an_evaluator_that_keeps_ending_short_of_memory_passes_over_the_cause_and_keep
 
 #[test]
 fn no_diff_is_merged_for_other_ends_or_once_there_is_more_memory() {
-    for (memory, whole) in [(Memory { used: 10, spare: 90 }, 100), (Memory { used: 90, spare: 10 }, 200)] {
-        let (mut harness, [query, _]) = after_two_ends(memory, whole);
+    let (little, much) = (Memory { used: 10, spare: 90 }, Memory { used: 90, spare: 10 });
+    let (kills, one_kill, of_others) = ([0; 5], [0, 0, 0, 0, 1], [0, 1, 1, 2, 2]);
+    let other_ends = [kills, one_kill, of_others].map(|ends| (much, 100, ends));
+    for (memory, whole, ends) in [(little, 100, OUT_OF_MEMORY), (much, 200, OUT_OF_MEMORY)].into_iter().chain(other_ends) {
+        let (mut harness, [query, _]) = after_two_ends(memory, whole, ends);
         let watch = harness.watch("ann", &[query], Start::After(Cut(4)));
         harness.expect(watch, &["accepted", "diff 5 +0:c", "diff 6 +0:d +0:storm", "diff 9 -0:storm"]);
     }
