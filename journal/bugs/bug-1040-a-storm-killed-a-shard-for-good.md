@@ -18,7 +18,7 @@ The cuts that are passed over are like those whose diffs have gone to the quota 
 Until such a start has caught up, it holds the floor where it was, for at most `tenant_lag`.
 
 A mere count of ends would merge diffs after any few kills. The supervisor cannot tell the kernel's kill from another, and may be killed too. So a process leaves a note itself, when it uses over a quarter of what it can get.
-The note has that amount, so a process with half as much again tries every cut.
+The note has that amount, so a process with half as much again tries every cut. A note alone proved too little: see [1200](bug-1200-any-two-kills-merged-diffs.md).
 
 A stream gives a cut as its snapshot and the deltas from or back to there. So the storm may come and go on the way to a cut that lacks it. A late start and a recomputation therefore net in a [tally that spills](../a-tally-that-spills.md).
 

@@ -38,7 +38,9 @@ pub fn of_process() -> Option<Memory> {
 
 /// The gauge for the node with this folder. A process that runs out of memory either aborts, as an allocation fails, or is killed by the kernel.
 pub fn gauge(dir: &Path) -> Gauge {
-    ABORTS.get_or_init(|| count_aborts(dir).inspect_err(|error| tracing::warn!(%error, "cannot count its aborts")).unwrap_or(0));
+    ABORTS.get_or_init(|| {
+        count_aborts(dir).inspect_err(|error| tracing::warn!(%error, "cannot count its aborts")).unwrap_or(0)
+    });
     || Some(Reading { memory: of_process()?, ends: ABORTS.get()? + kernel_kills().unwrap_or(0) })
 }
 

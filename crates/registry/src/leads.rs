@@ -47,7 +47,9 @@ impl Leads {
         // Any cuts between the two have been passed without a claim, so no query has failed there.
         let goes_on =
             |old: &Lead| *claimed <= old.cuts.through && (&old.without, &old.except) == (&new.without, &new.except);
-        if let Some((Lead { cuts, .. }, heard)) = leads.iter_mut().find(|(old, _)| goes_on(old)) {
+        // Each pass ends gaps at its own last cut.
+        let may_merge = |old: &Lead| goes_on(old) && (!new.is_pass() || old.cuts.through == through);
+        if let Some((Lead { cuts, .. }, heard)) = leads.iter_mut().find(|(old, _)| may_merge(old)) {
             (cuts.after, cuts.through, *heard) = (cuts.after.min(after), cuts.through.max(through), next);
         } else if leads.iter().map(|(old, _)| bytes(old)).sum::<usize>() + bytes(&new) <= TENANT_BYTES {
             leads.push((new, next));
@@ -123,6 +125,15 @@ mod tests {
         assert_eq!([claim(leads, 4), claim(leads, 7)], [Reply::Leads(vec![range(1, 5)]), Reply::Leads(vec![])]);
         assert_eq!([lead(leads, 5, 9), lead(leads, 7, 9)], [Reply::Claimed(Cut(7)), Reply::Done]);
         assert_eq!([claim(leads, 4), claim(leads, 7)], [Reply::Leads(vec![range(1, 5)]), Reply::Leads(vec![])]);
+    }
+
+    #[test]
+    fn passes_that_end_at_different_cuts_stay_apart() {
+        let (leads, pass) = (&mut Leads::default(), |through| Lead::pass(range(1, through).cuts));
+        for through in [5, 9, 5] {
+            assert_eq!(leads.lead("ada".into(), EPOCH, pass(through), Position(9)), Reply::Done);
+        }
+        assert_eq!(claim(leads, 3), Reply::Leads(vec![pass(5), pass(9)]));
     }
 
     #[test]

@@ -261,6 +261,8 @@ fn space_needed(request: &Request, registry: Option<&Registry>) -> Option<u64> {
             Command::SealAndExpire { .. } | Command::Fail { .. } | Command::FailAfter { .. } | Command::Expire(_),
         ) => None,
         Request::Change(Command::DropWait { .. } | Command::Judge { .. } | Command::Claim { .. }) => None,
+        // The floor, which makes room, waits for a late start.
+        Request::Change(Command::Lead { lead, .. }) if lead.is_pass() => None,
         Request::Change(Command::SaveWait(piece, _) | Command::SaveRows(piece)) => {
             Some(piece.size.min(piece.quota).saturating_sub(piece.offset))
         }

@@ -374,6 +374,18 @@ pub struct Lead {
     pub except: BTreeSet<QueryId>,
 }
 
+impl Lead {
+    /// A *pass*: an evaluator has left these cuts out, and serves all of the tenant's queries from the last one on. It has no lagging view.
+    pub fn pass(cuts: CutRange) -> Lead {
+        Lead { cuts, without: BTreeSet::new(), except: BTreeSet::new() }
+    }
+
+    /// Whether it is one.
+    pub fn is_pass(&self) -> bool {
+        self.without.is_empty()
+    }
+}
+
 /// Whether a query can be evaluated within its tenant's quotas. A query has the two kinds in turn.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {

@@ -3,7 +3,7 @@
 use cutwater_datalog::shape::Text;
 use cutwater_engine::Patience;
 use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
-use cutwater_protocol::{Cut, Marks, QueryId, log::Verdict};
+use cutwater_protocol::{Cut, CutRange, Marks, QueryId, log::Verdict};
 use cutwater_rows::Sign;
 use cutwater_store::parallel::Parallelism;
 use cutwater_stream::Delta;
@@ -177,6 +177,8 @@ impl Tenants {
                 tenant.restore(id, &mut self.history);
                 if origin.is_late && cut < origin.cut {
                     tenant.queries[&id].pass_over(cut.max(origin.first_cut));
+                    let cuts = CutRange { after: origin.first_cut.previous(), through: origin.cut };
+                    tenant.verdicts.unlogged_pass = Some(cuts);
                 }
                 false
             }

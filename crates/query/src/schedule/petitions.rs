@@ -1,8 +1,9 @@
 //! Holds a task back until the registry has decided between its tenant's [forks](crate::tenant::Fork) and its verdicts.
 //!
 //! A fork's commits need a lead, and a tenant's failures a claim. Of the two for one cut, the first to be logged counts.
+//! After a late start, all of a tenant's tasks need its pass.
 
-use cutwater_protocol::{Cut, log::Lead};
+use cutwater_protocol::{Cut, CutRange, log::Lead};
 
 use super::Tenants;
 use crate::{
@@ -19,6 +20,9 @@ impl Tenants {
             (_, None) => None,
             (true, Some(tenant)) => {
                 self.forks.of(tenant.id).and_then(|it| it.wanted_lead(&task, tenant)).map(Petition::Lead)
+            }
+            (false, Some(tenant)) if let Some(cuts) = tenant.verdicts.unlogged_pass => {
+                Some(Petition::Lead(Lead::pass(cuts)))
             }
             (false, Some(tenant)) => {
                 tenant.spare(&mut task);
@@ -38,13 +42,23 @@ impl Tenants {
 
     /// Takes the answer to a tenant's claim.
     pub(crate) fn settle_claim(&mut self, id: TenantId, leads: Vec<Lead>) {
-        self.pool.release(id).set_leads(leads);
+        let (passes, leads): (Vec<_>, _) = leads.into_iter().partition(Lead::is_pass);
+        let (task, tenant) = (self.pool.release(id), &mut self.tenants[&id]);
+        let claimed = tenant.unclaimed(task);
+        let end = passes.iter().map(|pass| pass.cuts.through).filter(|&end| Some(end) > claimed).min();
+        tenant.verdicts.pass_end = end.unwrap_or(tenant.verdicts.pass_end);
+        task.set_leads(leads);
     }
 
-    /// Takes the answer to a fork's petition. An error is the first cut at which another may begin.
+    /// Takes the answer to a fork's petition, or to that for a pass. An error is the first cut at which another may begin.
     pub(crate) fn settle_lead(&mut self, id: TenantId, answer: Result<(), Cut>) {
         let reached = self.pool.release(id).output.reached;
         match answer {
+            _ if !id.is_fork() => {
+                let pass = &mut self.tenants[&id].verdicts.unlogged_pass;
+                let rest = pass.zip(answer.err()).map(|(cuts, after)| CutRange { after, ..cuts });
+                *pass = rest.filter(|rest| rest.after < rest.through);
+            }
             Ok(()) => self.forks.of(id.parent()).into_iter().for_each(|fork| fork.led = reached),
             Err(cut) => {
                 self.tenants.entry(id.parent()).and_modify(|tenant| tenant.forks_from = cut);

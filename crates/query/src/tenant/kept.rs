@@ -23,7 +23,8 @@ impl Tenant {
                 if let Some(judged) = self.verdicts.queries.get(&id).filter(|_| is_suspended) {
                     let first = judged.gaps.contains(cut).then(|| judged.gaps.last_outside(cut).next());
                     kept.verdicts.extend(first.map(|first| (id, first)));
-                    (judged.emptied <= cut).then_some(())?;
+                    // No verdict would tell the next process where a gap within a pass ends.
+                    (judged.emptied <= cut && self.verdicts.pass_end <= cut).then_some(())?;
                 }
             }
         }

@@ -7,6 +7,9 @@
 //! Copies count alike, and so as a rule fail at the same cut. One that has passed that cut has the gap all the same. One that has
 //! failed sooner has a longer gap. Either way, its diffs add up to the answer at every cut outside its gaps.
 //!
+//! An evaluator that [starts late](crate::shortage) logs a *pass* over the cuts that it leaves out. A failure among those needs no verdict: its
+//! gap ends with the pass, where the query starts again as it did in that evaluator. So no gap takes back what that has served.
+//!
 //! A gap may last for ever, and a tenant may have any number. So only the operator's pin answers or hold back other queries' history. The last
 //! answer does not stay in memory either: a diff within the gap deletes all its rows, and the one at the end inserts the new answer.
 
@@ -14,12 +17,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use cutwater_engine::Patience;
 use cutwater_history::{DiffRows, History};
-use cutwater_protocol::{Cut, Gaps, Marks, QueryId, log::Verdict};
+use cutwater_protocol::{Cut, CutRange, Gaps, Marks, QueryId, log::Verdict};
 use cutwater_rows::Changes;
 use cutwater_store::table::codec::PIECE_BYTES;
 
 use super::Tenant;
-use crate::events::TenantEvent;
+use crate::{earliest, events::TenantEvent};
 
 /// What a tenant keeps of verdicts, which as a rule is nothing.
 #[derive(Default)]
@@ -29,6 +32,10 @@ pub(crate) struct Verdicts {
     pub(super) due: BTreeMap<(Cut, QueryId), Option<u64>>,
     /// The queries whose last answers are still in memory.
     leaving: Vec<Leaving>,
+    /// The cuts of this process's own pass, until the registry has it.
+    pub(crate) unlogged_pass: Option<CutRange>,
+    /// The end of the pass that its last claim was within, if any.
+    pub(crate) pass_end: Cut,
 }
 
 /// A query that has had a verdict.
@@ -147,7 +154,9 @@ impl Tenant {
         let is_new = cut <= query.registered && query.text.as_ref().is_some_and(|text| text.restored.is_none());
         let mut later = self.verdicts.due.range((cut.next(), QueryId(0))..);
         let end = later.find_map(|(&(end, of), work)| work.filter(|_| of == id).and(Some(end)));
-        let judged = self.verdicts.queries.entry(id).or_default();
+        let passed = Some(self.verdicts.pass_end).filter(|&passed| cut < passed);
+        passed.inspect(|&passed| _ = self.verdicts.due.entry((passed, id)).or_default());
+        let (end, judged) = (earliest(end, passed), self.verdicts.queries.entry(id).or_default());
         judged.gaps.insert((cut, end));
         if end.is_none() && judged.number.is_multiple_of(2) {
             judged.reason = Some(reason.clone());

@@ -130,11 +130,9 @@ fn a_cursor_outlasts_a_restart_though_diffs_beyond_the_manifest_have_been_trimme
 
 const OUT_OF_MEMORY: [u64; 5] = [0, 0, 1, 1, 2];
 
-/// An evaluator whose next cut is a storm ends twice with this memory, and then starts with a `whole` of so much. By then the storm has been
-/// undone, and a second query has been registered. `ends` are the counts of ends for lack of memory: as each of the two starts and as it ends, and then at the last start.
-fn after_two_ends(memory: Memory, whole: u64, ends: [u64; 5]) -> (Harness, [QueryId; 2]) {
-    let (mut harness, query) = stopped();
-    harness.write(TAGS, "+ann:d +ann:storm").cut();
+/// The first copy ends twice before it has caught up, and is then paused. `ends` has its counts of ends for lack of memory: as each of the two
+/// starts and as it ends, and then at the next start.
+fn end_twice(harness: &mut Harness, memory: Memory, ends: [u64; 5]) {
     // A view that lags keeps it from catching up.
     harness.hold(LINKS).cut().set_tip();
     for &[first, last] in ends.as_chunks().0 {
@@ -145,6 +143,14 @@ fn after_two_ends(memory: Memory, whole: u64, ends: [u64; 5]) -> (Harness, [Quer
         harness.settle();
     }
     harness.world.pause(COPIES[0]);
+}
+
+/// An evaluator whose next cut is a storm ends twice with this memory, and then starts with a `whole` of so much. By then the storm has been
+/// undone, and a second query has been registered.
+fn after_two_ends(memory: Memory, whole: u64, ends: [u64; 5]) -> (Harness, [QueryId; 2]) {
+    let (mut harness, query) = stopped();
+    harness.write(TAGS, "+ann:d +ann:storm").cut();
+    end_twice(&mut harness, memory, ends);
     let younger = harness.register("ann", "tags(_, x), x != \"c\"");
     harness.cut().write(TAGS, "-ann:storm").cut().release(LINKS);
     MEMORY.set(Some(Reading { memory: Memory { used: 1, spare: whole - 1 }, ends: ends[4] }));
@@ -174,9 +180,32 @@ fn no_diff_is_merged_for_other_ends_or_once_there_is_more_memory() {
     let (little, much) = (Memory { used: 10, spare: 90 }, Memory { used: 90, spare: 10 });
     let (kills, one_kill, of_others) = ([0; 5], [0, 0, 0, 0, 1], [0, 1, 1, 2, 2]);
     let other_ends = [kills, one_kill, of_others].map(|ends| (much, 100, ends));
-    for (memory, whole, ends) in [(little, 100, OUT_OF_MEMORY), (much, 200, OUT_OF_MEMORY)].into_iter().chain(other_ends) {
+    for (memory, whole, ends) in
+        [(little, 100, OUT_OF_MEMORY), (much, 200, OUT_OF_MEMORY)].into_iter().chain(other_ends)
+    {
         let (mut harness, [query, _]) = after_two_ends(memory, whole, ends);
         let watch = harness.watch("ann", &[query], Start::After(Cut(4)));
         harness.expect(watch, &["accepted", "diff 5 +0:c", "diff 6 +0:d +0:storm", "diff 9 -0:storm"]);
     }
+}
+
+#[test]
+fn a_failure_at_a_cut_that_was_passed_over_takes_back_no_later_one() {
+    let (mut harness, memory) =
+        (Harness::with_quotas(3, Quotas { rows: 100, ..Quotas::default() }), Memory { used: 90, spare: 10 });
+    let query = harness.register("ann", "tags(_, x)");
+    harness.cut().write(TAGS, "+ann:a").cut().settle().world.pause(COPIES[1]);
+    end_twice(&mut harness, memory, OUT_OF_MEMORY);
+    let storm = |sign| String::from_iter((0..300).map(|n| format!("{sign}ann:{n} ")));
+    harness.write(TAGS, storm('+').trim()).cut().write(TAGS, storm('-').trim()).cut().release(LINKS);
+    MEMORY.set(Some(Reading { memory, ends: 2 }));
+    harness.restart(COPIES[0]);
+    let served = harness.settle().settle().write(TAGS, "+ann:b").cut().cut;
+    let next = harness.write(TAGS, "+ann:c").cut().settle().cut;
+
+    // Without its folder it evaluates every cut.
+    harness.rebuild(COPIES[0]);
+    let watch = harness.settle().settle().watch("ann", &[query], Start::After(served));
+    harness.expect(watch, &["accepted", &format!("diff {next} +0:c")]);
+    assert_eq!(harness.world.fatal_errors(), []);
 }
