@@ -62,7 +62,7 @@ def test_an_evaluator_with_memory_to_spare_skips_no_diff(trigger):
             old = {node["pid"] for node in evaluators(cluster)}
             for node in evaluators(cluster):
                 cluster.signal(node["name"])
-            eventually(lambda: all(it.get("pid") not in old | {None} for it in evaluators(cluster)))
+            eventually(lambda old=old: all(it.get("pid") not in old | {None} for it in evaluators(cluster)))
             if round < 2:
                 eventually(lambda: all(resident_mib(it) > 260 for it in evaluators(cluster)))
                 time.sleep(1)
