@@ -6,7 +6,7 @@
 
 **The cause.** In a JSON Pointer a `/` begins the next step, which was then merely missing. No functor could escape a key.
 
-**The fix.** `json_pointer(key)` escapes one, and the example uses it. `cutwater check` and a registration warn of a key that `cat` puts into a pointer. A pointer that fails at a step which, with up to eight following steps, spells a key of that object is counted as malformed, wherever the key came from.
+**The fix.** `json_pointer(key)` escapes one, and the example uses it. `cutwater check` and a registration warn of a key that `cat` puts into a pointer. A pointer that fails at a step which, with others, spells a key of an object on the way is counted as malformed, wherever the key came from.
 
 To let such a pointer find the key would have mended the rule as it is written. But `/a/b` would then give another member's value for `{"a": {"b": 1}, "a/b": 2}`, and pointers would no longer be those of RFC 6901.
 

@@ -66,6 +66,7 @@ impl Limits {
 }
 
 /// What is left of [`Limits::steps`].
+#[derive(Clone, Copy)]
 pub(crate) struct Budget(usize);
 
 impl Budget {

@@ -91,6 +91,17 @@ fn a_query_is_refused_by_the_limit_that_it_passes() {
     assert_eq!(refusal("answer(1).".repeat(5000)), "the text comes to more than 4096 rules and facts");
 }
 
+#[test]
+fn a_long_sum_of_aggregates_that_fall_back_compiles() {
+    let sum = |terms| {
+        Vec::from_iter((0..terms).map(|day| format!(r#"coalesce(sum n * m : notes("{day}", n), 0)"#))).join(" + ")
+    };
+    let rule = |terms| format!("answer(x) :- notes(_, m), x = {}.", sum(terms));
+    for text in [rule(40), rule(20).repeat(2)] {
+        assert_eq!(query(&text).err(), None);
+    }
+}
+
 /// Each would otherwise be multiplied by the names: gigabytes, from a text that fits in a query.
 #[test]
 fn a_repeated_qualifier_counts_once() {

@@ -28,8 +28,6 @@ pub const MAX_BYTES: usize = MAX_CAT_BYTES;
 pub const MAX_DEPTH: usize = 128;
 
 const FIELD_BYTES: usize = 4;
-/// A key with up to so many `/` is looked for where a pointer finds nothing.
-const MAX_UNESCAPED_SLASHES: usize = 8;
 const FIELD_BITS: usize = 7;
 
 /// Why a text is not taken as JSON.
@@ -275,19 +273,42 @@ impl<'a> Node<'a> {
         while let [_slash, steps @ ..] = rest {
             let token;
             (token, rest) = steps.split_at(memchr::memchr(b'/', steps).unwrap_or(steps.len()));
-            node = node.step(token).ok_or_else(|| node.fault_of(steps))?;
+            node = node.step(token).ok_or_else(|| root.fault_of(pointer, rest))?;
         }
         Ok(node)
     }
 
-    /// Why the first of some steps finds nothing. If several together spell a key, they were meant for it and lack its escapes.
-    fn fault_of(self, steps: &[u8]) -> Fault {
-        let mut ends = memchr::memchr_iter(b'/', steps).chain([steps.len()]).skip(1).take(MAX_UNESCAPED_SLASHES);
-        if self.is_object() && ends.any(|end| self.step(&steps[..end]).is_some()) {
-            Fault::Undefined
-        } else {
-            Fault::Missing
+    /// Why a pointer finds nothing at the step before `after`. If that and others together spell a key, they lack its escapes.
+    fn fault_of(self, pointer: &[u8], after: &[u8]) -> Fault {
+        let name = name_of(pointer);
+        let (mut node, mut start, end) = (Some(self), 1, name.len() - name_len(after));
+        for token in pointer.split(|&byte| byte == b'/').skip(1) {
+            let Some(here) = node else { break };
+            if here.has_key_among(pointer, &name, start, end.max(start + name_len(token) + 1)) {
+                return Fault::Undefined;
+            }
+            (node, start) = (here.step(token), start + name_len(token) + 1);
         }
+        Fault::Missing
+    }
+
+    /// Whether a key is the pointer's `name` from `start` to the end of a step, which is not before `least`.
+    fn has_key_among(self, pointer: &[u8], name: &[u8], start: usize, least: usize) -> bool {
+        let (mut end, mut most) = (name.len(), name.len());
+        for token in pointer.rsplit(|&byte| byte == b'/') {
+            if most.min(end) < least {
+                break;
+            }
+            if end <= most {
+                let wanted = &name[start..end];
+                let Err(place) = self.search(wanted) else { return true };
+                // A key that is shorter begins the one before this place too.
+                let Some(before) = place.checked_sub(1).and_then(|it| self.key(it)) else { break };
+                most = start + unescaped(inside(before)).zip(wanted).take_while(|(a, b)| a == *b).count();
+            }
+            end -= name_len(token) + 1;
+        }
+        false
     }
 
     fn step(self, token: &[u8]) -> Option<Node<'a>> {
@@ -295,20 +316,21 @@ impl<'a> Node<'a> {
             let is_index = matches!(token, b"0" | [b'1'..=b'9', ..]);
             return self.member(str::from_utf8(token).ok().filter(|_| is_index)?.parse().ok()?);
         }
-        let name = match token.contains(&b'~') {
-            true => Cow::Owned(String::from_utf8_lossy(token).replace("~1", "/").replace("~0", "~").into_bytes()),
-            false => Cow::Borrowed(token),
-        };
+        self.member(self.search(&name_of(token)).ok()?)
+    }
+
+    /// The index of a key, or else where it would be.
+    fn search(self, name: &[u8]) -> Result<usize, usize> {
         let (mut low, mut high) = (0, self.len());
         while low < high {
             let middle = low.midpoint(high);
-            match unescaped(inside(self.key(middle)?)).cmp(name.iter().copied()) {
+            match unescaped(inside(self.key(middle).ok_or(0usize)?)).cmp(name.iter().copied()) {
                 Ordering::Less => low = middle + 1,
-                Ordering::Equal => return self.member(middle),
+                Ordering::Equal => return Ok(middle),
                 Ordering::Greater => high = middle,
             }
         }
-        None
+        Err(low)
     }
 
     pub fn is_array(self) -> bool {
@@ -339,6 +361,24 @@ impl<'a> Node<'a> {
     pub fn key(self, index: usize) -> Option<&'a [u8]> {
         self.entry(index).filter(|_| self.is_object()).map(|Entry { key, value, .. }| &self.text[key..value - 1])
     }
+}
+
+/// A part of a pointer without its escapes.
+fn name_of(steps: &[u8]) -> Cow<'_, [u8]> {
+    if !steps.contains(&b'~') {
+        return Cow::Borrowed(steps);
+    }
+    let mut parts = steps.split(|&byte| byte == b'~');
+    let mut name = Vec::from(parts.next().unwrap_or_default());
+    for part in parts {
+        name.push(if part[0] == b'0' { b'~' } else { b'/' });
+        name.extend_from_slice(&part[1..]);
+    }
+    Cow::Owned(name)
+}
+
+fn name_len(steps: &[u8]) -> usize {
+    steps.iter().filter(|&&byte| byte != b'~').count()
 }
 
 fn inside(string: &[u8]) -> &[u8] {

@@ -28,7 +28,7 @@ impl Network {
         Network::check_as(definition, false)
     }
 
-    /// An `explain` that was accepted once, and shows others' rows, is refused in a new network and has no effect in a stored one.
+    /// An `explain` that could show others' rows is refused in a new network. A stored one must open, so there it has no effect.
     pub(crate) fn check_as(definition: &Definition, is_new: bool) -> Result<Network, Diagnostics> {
         let file = definition.network_file();
         let mut report = Errors::new(&file);
@@ -82,10 +82,13 @@ impl Network {
             network.upstream(network.views.values().filter(|view| has_explain && view.tenant_column().is_some()));
         for name in view_entries.iter().filter(|entry| entry.explain).map(|entry| &entry.name) {
             let id = network.view_named(name.get_ref()).expect("a view of the network");
-            match network.check_explained(name.get_ref()).map(|()| network.check_owners(&network.views[&id], &given)) {
-                Ok(Ok(())) => {}
-                Ok(Err(_)) if !is_new => network.views.get_mut(&id).expect("a listed view").is_explained = false,
-                Ok(Err(Leak { reason, help })) | Err(Leak { reason, help }) => {
+            match network
+                .check_explained(name.get_ref())
+                .and_then(|()| network.check_owners(&network.views[&id], &given))
+            {
+                Ok(()) => {}
+                Err(_) if !is_new => network.views.get_mut(&id).expect("a listed view").is_explained = false,
+                Err(Leak { reason, help }) => {
                     report.error(name.span(), format!("`{name}` cannot have `explain = true`: {reason}"), help);
                 }
             }

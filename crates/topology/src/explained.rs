@@ -158,7 +158,10 @@ mod tests {
         );
         let schema = ".decl i, j(t: symbol, x: number) .decl k(owner: symbol, x: number) .decl c(x: number)";
         let rules = format!("{schema} .decl o(t: symbol, x: number) .input i, j, k, c .output o\n{rules}");
-        let network = Network::check(&Definition::new(&text, [("s.dl", schema), ("p.dl", &rules)]));
+        let definition = Definition::new(&text, [("s.dl", schema), ("p.dl", &rules)]);
+        let (network, stored) = (Network::check_new(&definition), Network::check(&definition).unwrap());
+        let is_explained = |name| stored.view_named(name).is_none_or(|id| stored.views[&id].is_explained);
+        assert_eq!(is_explained("v") && (!more.contains("explain") || is_explained("w")), network.is_ok());
         network.map(|network| network.notes_on_tenants()).map_err(|errors| errors.0[0].message.clone())
     }
 
@@ -169,6 +172,20 @@ mod tests {
         assert_eq!(check("o(t, n) :- i(t, x), !j(t, x), n = count : { k(t, _) }.", ""), Ok(vec![]));
         assert_eq!(check("o(t, x) :- i(t, low), c(x), low <= x.", PUBLIC), Ok(vec![]));
         assert_eq!(check(".decl port(p: number) port(22). o(t, p) :- i(t, low), port(p), low <= p.", ""), Ok(vec![]));
+    }
+
+    #[test]
+    fn looking_for_faults_mixes_no_tenants() {
+        for rule in [
+            "o(t, n) :- i(t, x), n = count : { y = range(0, x), !j(t, range(0, 5) / y) }.",
+            "o(t, n) :- i(t, x), n = count : { c(y), !j(t, range(0, 5) / x + y) }.",
+            "o(t, n) :- i(t, _), n = count : { c(y), !j(t, range(0, 5) / y) }.",
+            "o(t, y) :- i(t, _), c(y), !j(t, range(0, 5) / y).",
+            "o(t, x) :- i(t, x). o(t, y) :- o(t, x), j(t, y), !k(t, range(0, 5) / y), x < y.",
+            "o(t, x) :- i(t, x). o(t, y) :- o(t, x), j(t, y), x < coalesce(sum a : { k(t, b), a = sum z : j(t, z), a > b }, 0).",
+        ] {
+            assert_eq!(check(rule, PUBLIC), Ok(vec![]), "{rule}");
+        }
     }
 
     #[test]

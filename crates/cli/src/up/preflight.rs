@@ -38,11 +38,11 @@ pub fn raise_open_file_limit(layout: &Layout, first: Option<&Layout>) -> Result<
     Ok(limit)
 }
 
-/// Refuses a network that is not [admitted](cutwater_topology::Definition::admit), unless the folder's cluster may have it already.
+/// Refuses a network that is not taken [as a new one](Network::check_new), unless the folder's cluster may have it already.
 pub fn admit(network: &Network, data: &DataDir) -> Result<()> {
-    let Err(errors) = network.definition.admit() else { return Ok(()) };
+    let Err(errors) = Network::check_new(&network.definition) else { return Ok(()) };
     ensure!(data.has_run()? || data.record()?.is_some(), "no new cluster is started with these rules\n\n{errors}");
-    tracing::warn!("these rules keep the meaning that they had, and the next `apply` must mend them\n\n{errors}");
+    tracing::warn!("this cluster goes on with the following errors, which the next `apply` must mend\n\n{errors}");
     Ok(())
 }
 

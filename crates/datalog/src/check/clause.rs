@@ -55,6 +55,8 @@ pub(crate) struct Aggregate {
     /// Of a `count` or `sum`, the numbers of the body's ranges of which several may fit. Ways that differ only in those are one.
     pub existential: BTreeSet<Variable>,
     pub purpose: Purpose,
+    /// Within a fallback: a number of the enclosing scope that is above 0 where nothing reads the result. It only spares work.
+    pub unneeded: Option<Variable>,
     pub span: Span,
 }
 
@@ -159,11 +161,28 @@ impl Literal {
 }
 
 impl Aggregate {
+    /// The number that is 0 where it is needed, unless it always is, as for its witnesses.
+    pub fn needed_where(&self) -> Option<Variable> {
+        self.unneeded.filter(|_| self.witnesses.is_empty())
+    }
+
     /// `result = count : { body }`, without a group yet.
     pub fn count(result: Variable, body: Vec<Literal>, purpose: Purpose, span: Span) -> Aggregate {
         let (summary, target) = (Summary::Count, Expression::number(1, span));
-        let (group, witnesses, existential) = Default::default();
-        Aggregate { result, kind: Type::Number, summary, target, body, group, witnesses, existential, purpose, span }
+        let (group, witnesses, existential, unneeded) = Default::default();
+        Aggregate {
+            result,
+            kind: Type::Number,
+            summary,
+            target,
+            body,
+            group,
+            witnesses,
+            existential,
+            purpose,
+            unneeded,
+            span,
+        }
     }
 
     /// The variables outside it to which it gives values: its result, its witnesses and its fault.

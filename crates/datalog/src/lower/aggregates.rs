@@ -17,6 +17,10 @@ impl Lowering<'_> {
         context: &[Literal],
     ) -> Result<Vec<Literal>, Problem> {
         self.budget.spend(0, context.iter().map(Literal::size).sum(), self.span)?;
+        let is_needed = aggregate.needed_where().map(|unneeded| {
+            Literal::Test(Test::LessOrEqual, Expression::Variable(unneeded), Expression::Constant(Constant::Number(0)))
+        });
+        let context = &[context, is_needed.as_slice()].concat()[..];
         let mut body = self.body(&aggregate.body, context)?;
         let mut literals = self.confine_rank(aggregate, &mut body, context).unwrap_or_default();
         let context = &[context, &literals].concat();

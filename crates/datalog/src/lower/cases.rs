@@ -179,6 +179,11 @@ impl<'b> Rest<'b> {
         let mut mention = |variable| *mentions.entry(variable).or_default() += 1;
         self.groups.iter().chain(self.given).copied().for_each(&mut mention);
         self.literals.iter().for_each(|&at| self.body[at].visit_shared_variables(&mut mention));
+        for &at in &self.literals {
+            if let check::Literal::Aggregate(aggregate) = &self.body[at] {
+                aggregate.unneeded.into_iter().for_each(&mut mention);
+            }
+        }
         let is_unread = |variable: Variable| mentions[&variable] == 1;
         self.literals.iter().copied().find(|&at| match &self.body[at] {
             check::Literal::Test(Test::Equal, [a, b]) => {

@@ -60,7 +60,7 @@ impl Cases<'_> {
                 Aggregate::count(self.fresh(Type::Number), self.body_of(case, relations), Purpose::Faults, span);
             let mut mentioned = Variables::new();
             count.body.iter().for_each(|literal| literal.visit_shared_variables(&mut |it| _ = mentioned.insert(it)));
-            count.group = &aggregate.group & &mentioned;
+            (count.group, count.unneeded) = (&aggregate.group & &mentioned, aggregate.needed_where());
             let [none, overflow] = [0, Fault::Overflow as i64].map(|it| Expression::number(it, span));
             let fault = self.fresh(Type::Number);
             let number = Expression::apply(Functor::IfZero, [Expression::of(count.result, span), none, overflow]);

@@ -21,7 +21,10 @@ impl Lowering<'_> {
     ) -> Result<Option<Atom>, Problem> {
         let mut group = Vec::from_iter(aggregate.group.iter().copied());
         let holds_group = |atom: &Atom| group.iter().all(|&variable| atom.terms.contains(&Term::Variable(variable)));
-        if group.is_empty() || body.iter().any(|it| matches!(it, Literal::Present(atom) if holds_group(atom))) {
+        let is_held = body.iter().any(|it| matches!(it, Literal::Present(atom) if holds_group(atom)));
+        // A range may be far longer than any relation, so a fallback does not run one for every row of its atom.
+        let is_spared = aggregate.needed_where().is_some() && body.iter().any(|it| matches!(it, Literal::Range(_)));
+        if group.is_empty() || is_held && !is_spared {
             return Ok(None);
         }
         // Without its recursive atoms the context may be a cross product, so then only what must be demanded is.

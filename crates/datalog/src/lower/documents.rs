@@ -7,7 +7,10 @@ use cutwater_plan::{Expression, Functor, Literal, Partial, Test, Variable, value
 use cutwater_rows::Type;
 
 use super::{Lowering, variables, variables::Part};
-use crate::check::{self, Aggregate, Form, Purpose};
+use crate::{
+    check::{self, Aggregate, Form, Purpose},
+    problem::Problem,
+};
 
 impl Lowering<'_> {
     /// Gives each parsed document of an ordered body a variable, which is defined just before its first use.
@@ -43,6 +46,30 @@ impl Lowering<'_> {
         let mut widened = aggregate.clone();
         widened.group.extend(owner.into_iter().filter(|variable| self.types[variable.0] == Type::Symbol));
         Some(widened)
+    }
+
+    /// A count of faults may mention no tenant, though the aggregate that it stands beside does, among these `literals`. So its
+    /// group gains that one's symbols, as far as the `context` grounds them without a recursion.
+    pub(super) fn with_owner_of_probed(
+        &mut self,
+        count: &Aggregate,
+        literals: &[check::Literal],
+        context: &[Literal],
+    ) -> Result<Option<Aggregate>, Problem> {
+        if self.is_query || count.purpose != Purpose::Faults {
+            return Ok(None);
+        }
+        let bound = self.order(context.iter().filter(|it| !self.is_recursive(it)).cloned().collect())?.bound;
+        let mut widened = count.clone();
+        for literal in literals {
+            if let check::Literal::Aggregate(probed) = literal
+                && probed.span == count.span
+                && probed.purpose != Purpose::Faults
+            {
+                widened.group.extend(probed.group.iter().filter(|it| bound[it.0] && self.types[it.0] == Type::Symbol));
+            }
+        }
+        Ok(Some(widened))
     }
 
     fn name_documents(&mut self, expression: &mut Expression, parsed: &mut Vec<(Variable, Expression)>) {

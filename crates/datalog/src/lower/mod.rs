@@ -78,6 +78,7 @@ fn attempt(
         limits: role.limits(),
         budget,
         most_rules: limits.rules,
+        error_budget: Budget::for_errors(limits),
         strata,
         origins,
         declared: relations.len(),
@@ -130,6 +131,7 @@ struct Lowering<'p> {
     limits: &'static Limits,
     budget: Budget,
     most_rules: usize,
+    error_budget: Budget,
     strata: &'p Strata,
     origins: BTreeMap<Span, Origin>,
     /// So many of the relations are the text's.
@@ -172,7 +174,10 @@ impl Lowering<'_> {
         for literal in literals {
             if let check::Literal::Aggregate(aggregate) = literal {
                 let widened = self.with_owner_of_documents(aggregate, &body);
-                let flat = self.aggregate(widened.as_ref().unwrap_or(aggregate), &[context, &body].concat())?;
+                let context = [context, &body].concat();
+                let aggregate = widened.as_ref().unwrap_or(aggregate);
+                let probe = self.with_owner_of_probed(aggregate, literals, &context)?;
+                let flat = self.aggregate(probe.as_ref().unwrap_or(aggregate), &context)?;
                 body.extend(flat);
             }
         }

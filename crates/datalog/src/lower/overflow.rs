@@ -24,7 +24,6 @@ use super::{
 use crate::{
     check::{self, Clause},
     diagnostic::File,
-    limits::Budget,
     problem::Problem,
 };
 
@@ -37,7 +36,7 @@ impl Lowering<'_> {
     ) -> Result<Option<RelationId>, Problem> {
         let (mut errors, first_rule, mut beside_ranks) = (None, self.rules.len(), Vec::new());
         // These rules are none of the author's, so they take nothing from what the text may use.
-        (self.budget, self.most_rules) = (Budget::for_errors(self.limits), usize::MAX);
+        (self.budget, self.most_rules) = (self.error_budget, usize::MAX);
         for (rank, (clause, flat_rules)) in
             clauses.enumerate().filter(|(_, (it, _))| it.computes() || it.body.iter().any(check::Literal::may_fail))
         {

@@ -143,6 +143,61 @@ fn any_key_leads_to_its_value_and_one_that_lacks_its_escapes_is_counted() {
 }
 
 #[test]
+fn a_key_that_lacks_its_escapes_is_counted_whatever_keys_are_beside_it() {
+    check(
+        r#"{"a": {"b": {}}, "a/b": "1", "a/b!": "2", "a/c": "3", "a/c/": "4", "~/1/2/3/4/5/6/7/8/9": "5", "l": [{"a/b": "6"}]}"#,
+        &[
+            (r#"x = json_text(d, "/a/c")"#, "", 1),
+            (r#"x = json_text(d, "/a/c/z/z")"#, "", 1),
+            (r#"x = json_text(d, "/~0/1/2/3/4/5/6/7/8/9")"#, "", 1),
+            (r#"x = json_text(d, "/l/0/a/b")"#, "", 1),
+            (r#"x = json_text(d, "/a/b/c")"#, "", 0),
+            (r#"x = json_text(d, "/a/c~1z")"#, "", 0),
+            (r#"x = json_text(d, "/a/d")"#, "", 0),
+            (r#"x = json_text(d, "/l/1/")"#, "", 0),
+        ],
+    );
+}
+
+#[test]
+fn a_negation_derives_nothing_for_a_malformed_document_beside_an_empty_or_a_missing_array() {
+    for (condition, answers) in [
+        (r#"json_each(d, "/a") != json_each(d, "/b")"#, ""),
+        (r#"json_each(d, "/b") != json_each(d, "/a")"#, ""),
+        (r#""1" != cat(json_each(d, "/none"), json_each(d, "/b"))"#, ""),
+        (r#"1 != strlen(cat("", json_each(d, "/a"), json_each(d, "/b")))"#, ""),
+        (r#""1" != split(json_each(d, "/a"), json_each(d, "/b"))"#, ""),
+        (r#"json_each(d, "/a") != cat(json_each(d, "/none"), json_each(d, "/c"))"#, "yes"),
+    ] {
+        assert_eq!(
+            run(&format!(r#"x = "yes", {condition}"#), r#"{"a":[],"b":1,"c":[1]}"#).answers,
+            answers,
+            "{condition}"
+        );
+    }
+}
+
+#[test]
+fn a_fallback_that_is_not_needed_runs_no_range_of_its_aggregate() {
+    let document = format!(r#"{{"total":7,"n":100000,"padding":"{}"}}"#, "x".repeat(1000));
+    for fallback in [
+        "sum i : { i = range(0, n) }",
+        "sum i * i : { i = range(0, n) }",
+        "max i : { i = range(0, n) }",
+        r#"count : { doc(d), _i = range(0, json_number(d, "/n")) }"#,
+        "sum j : { doc(_), j = count : { _i = range(0, n) } }",
+    ] {
+        let work = |member| {
+            let value = format!(r#"coalesce(json_number(d, "/{member}"), {fallback})"#);
+            let outcome = run(&format!(r#"n = json_number(d, "/n"), x = to_string({value} + 1)"#), &document);
+            assert_eq!(outcome.answers == "8", member == "total", "{fallback}");
+            outcome.work
+        };
+        assert!(100 * work("total") < work("none"), "{fallback}: {} of {}", work("total"), work("none"));
+    }
+}
+
+#[test]
 fn only_a_rule_whose_answer_may_differ_from_that_of_format_12_says_so() {
     let has_changed = |body: &&str| {
         let rules = format!(".decl r(x: number, d: symbol) .input r .decl o() .output o o() :- r(x, d), {body}.");

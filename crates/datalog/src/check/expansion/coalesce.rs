@@ -10,7 +10,7 @@ use super::{Context, Expander, negated_range::has};
 use crate::{
     check::{EMPTY, Expression, Form, Literal, Purpose, faults::first_of},
     problem::{Problem, Span},
-    syntax,
+    syntax::{self, Condition, Formula},
 };
 
 impl<'t> Expander<'_, 't, '_> {
@@ -22,7 +22,7 @@ impl<'t> Expander<'_, 't, '_> {
         self.terms += 2;
         let mut context = Context { is_in_coalesce: true, ..self.context };
         let first = self.within(context, |it| it.expression(first))?;
-        if has(fallback, &|it| it.generates() || it.selects()) {
+        if has(fallback, &|it| it.selects() || enumerates(it)) {
             let number = |number| Expression::number(number, first.span);
             let fault = self.fault_of(&first)?.unwrap_or(number(0));
             let otherwise = context.unneeded.map_or(number(0), |it| Expression::of(it, first.span));
@@ -35,6 +35,8 @@ impl<'t> Expander<'_, 't, '_> {
 
     /// An aggregate within a `coalesce`.
     pub(super) fn caught(&mut self, written: &syntax::Aggregate<'t>, span: Span) -> Result<Form, Problem> {
+        // What is taken out of a negation's counts serves all their ways.
+        let unneeded = self.context.unneeded.filter(|_| self.negation.is_none());
         let value = self.outside_negation(span, |it| {
             let mut aggregate = it.aggregate(written, span)?;
             let (result, overflows) = (Expression::of(aggregate.result, span), aggregate.may_overflow());
@@ -46,6 +48,7 @@ impl<'t> Expander<'_, 't, '_> {
             }
             let fault = has_fault.then(|| it.fresh("", span));
             aggregate.purpose = fault.map_or(Purpose::Plain, Purpose::Caught);
+            aggregate.unneeded = unneeded;
             it.push_aggregate(aggregate);
             it.declarations.changed_in_13 |= has_fault;
             let raise =
@@ -75,5 +78,21 @@ impl<'t> Expander<'_, 't, '_> {
         self.named_arguments.insert(variable);
         self.body.push(Literal::define(variable, value));
         Expression::of(variable, span)
+    }
+}
+
+/// Whether it is a generator, or an aggregate with one anywhere in it.
+fn enumerates(form: &syntax::Form<'_>) -> bool {
+    let syntax::Form::Aggregate(aggregate) = form else { return form.generates() };
+    has(&aggregate.target, &enumerates) || any_enumerates(&aggregate.body)
+}
+
+fn any_enumerates(formula: &Formula<'_>) -> bool {
+    match formula {
+        Formula::Condition(Condition::Atom(atom)) => atom.arguments.iter().any(|it| has(it, &enumerates)),
+        Formula::Condition(Condition::Test(_, sides)) => sides.iter().any(|it| has(it, &enumerates)),
+        Formula::Condition(Condition::Truth(..)) => false,
+        Formula::Not(inner) => any_enumerates(inner),
+        Formula::All(parts) | Formula::Any(parts) => parts.iter().any(any_enumerates),
     }
 }

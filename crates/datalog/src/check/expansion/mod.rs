@@ -331,6 +331,7 @@ impl<'t> Expander<'_, 't, '_> {
             witnesses: Vec::new(),
             existential,
             purpose: Purpose::Plain,
+            unneeded: None,
             span,
         })
     }

@@ -59,7 +59,8 @@ impl<'t> Expander<'_, 't, '_> {
         let positive = self.condition(condition, !negated)?;
         positive.into_iter().for_each(|literal| self.push(literal));
         let (body, written) = (std::mem::take(&mut self.body), (self.literals, self.terms));
-        let mut probes = Vec::from_iter(self.probe_values(operands)?);
+        let mut probes = Vec::new();
+        self.probe_values(operands, true, &mut probes)?;
         if let Condition::Test(Test::Matches, sides) = condition {
             probes.extend(self.probe_pattern(&sides[0])?);
         }
@@ -78,16 +79,28 @@ impl<'t> Expander<'_, 't, '_> {
         Ok(Some(holds))
     }
 
-    /// A body that holds where an operand with a range is malformed, unless none can be.
-    fn probe_values(&mut self, operands: &[syntax::Expression<'t>]) -> Result<Option<Vec<Literal>>, Problem> {
-        let mut doubtful = Vec::new();
-        for operand in operands.iter().filter(|it| has_range(it)) {
-            let value = self.within(Context { is_probed: true, ..Context::default() }, |it| it.expression(operand))?;
-            self.fault_of(&value)?;
-            doubtful.extend(value.may_be_undefined().then_some(value));
+    /// Adds bodies of which one holds where a part with a range is malformed. Of several such parts each gets its own, as one that
+    /// is empty or missing would hide the others. A single one shows in the expression around it, unless these are the operands.
+    fn probe_values(
+        &mut self,
+        parts: &[syntax::Expression<'t>],
+        are_operands: bool,
+        probes: &mut Vec<Vec<Literal>>,
+    ) -> Result<(), Problem> {
+        let generating = Vec::from_iter(parts.iter().filter(|it| has_range(it)));
+        for part in &generating {
+            if are_operands || generating.len() > 1 {
+                let value = self.within(Context { is_probed: true, ..Context::default() }, |it| it.expression(part))?;
+                self.fault_of(&value)?;
+                let test = faults::any_has(Fault::Undefined, value.may_be_undefined().then_some(&value));
+                let body = std::mem::take(&mut self.body);
+                probes.extend(test.map(|test| [body, vec![test]].concat()));
+            }
+            if !matches!(part.form, syntax::Form::Apply(Functor::Coalesce, _)) {
+                self.probe_values(parts_of(part), false, probes)?;
+            }
         }
-        let body = std::mem::take(&mut self.body);
-        Ok(faults::any_has(Fault::Undefined, &doubtful).map(|test| [body, vec![test]].concat()))
+        Ok(())
     }
 
     /// A body that holds where the pattern of a `match` is bad.
@@ -144,14 +157,15 @@ fn has_range(expression: &syntax::Expression<'_>) -> bool {
 
 /// Whether any part of an expression is so. What is within an aggregate is that aggregate's.
 pub(super) fn has(expression: &syntax::Expression<'_>, is_so: &impl Fn(&syntax::Form<'_>) -> bool) -> bool {
-    is_so(&expression.form)
-        || match &expression.form {
-            syntax::Form::Apply(_, parts) | syntax::Form::Range(parts) | syntax::Form::Generate(_, parts) => {
-                parts.iter().any(|part| has(part, is_so))
-            }
-            syntax::Form::Cast(inner, _) => has(inner, is_so),
-            _ => false,
-        }
+    is_so(&expression.form) || parts_of(expression).iter().any(|part| has(part, is_so))
+}
+
+fn parts_of<'e, 't>(expression: &'e syntax::Expression<'t>) -> &'e [syntax::Expression<'t>] {
+    match &expression.form {
+        syntax::Form::Apply(_, parts) | syntax::Form::Range(parts) | syntax::Form::Generate(_, parts) => parts,
+        syntax::Form::Cast(inner, _) => std::slice::from_ref(inner),
+        _ => &[],
+    }
 }
 
 /// 1 or 0.

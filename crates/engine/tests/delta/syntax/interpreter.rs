@@ -62,10 +62,19 @@ impl Interpreter {
                 let has_bad_pattern = self.ways(&operands[0]).iter().any(is_bad);
                 has_parts
                     && !has_bad_pattern
+                    && !operands.iter().any(|it| self.generates_malformed(it))
                     && !verdicts.contains(&Ok(true))
                     && !verdicts.contains(&Err(Fault::Undefined))
             }
         }
+    }
+
+    /// Whether any part that generates has a malformed value, whatever the other parts have. Those of a `coalesce` are its own affair.
+    fn generates_malformed(&mut self, expression: &Expression) -> bool {
+        let parts = if matches!(expression, Expression::Coalesce(_)) { &[] } else { expression.parts() };
+        expression.generates()
+            && (self.ways(expression).iter().any(|(_, outcome)| *outcome == Err(Fault::Undefined))
+                || parts.iter().any(|part| self.generates_malformed(part)))
     }
 
     /// Whether each part that generates nothing has a value. Those of a `coalesce` need none.
