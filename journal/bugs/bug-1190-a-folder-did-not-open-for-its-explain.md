@@ -8,6 +8,6 @@
 
 **The fix.** Such a count gains the symbols in the group of the aggregate that it stands beside. In a stored network, an `explain` that cannot be granted has no effect, whatever the reason. `up` refuses it for a new cluster, and otherwise warns.
 
-**The cost.** Those counts are kept for more groups. A tenant that only a recursive atom grounds is not added, as that would need a domain, which may be refused.
+**The cost.** Those counts are kept for more groups. A tenant that only a recursive atom grounds is not added, as that would need a domain, which may be refused. Such a rule may still lose its `explain`.
 
 **The test.** `tests/system/upgrades/test_a_negated_generator_in_an_aggregate_keeps_tenants_apart.py`, and the tests of `topology/src/explained.rs`.

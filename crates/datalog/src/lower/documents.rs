@@ -48,28 +48,32 @@ impl Lowering<'_> {
         Some(widened)
     }
 
-    /// A count of faults may mention no tenant, though the aggregate that it stands beside does, among these `literals`. So its
-    /// group gains that one's symbols, as far as the `context` grounds them without a recursion.
+    /// A count of faults may mention no tenant, though the aggregate that is written at its place does. So its group gains
+    /// that one's symbols, as far as the `context` grounds them without a recursion.
     pub(super) fn with_owner_of_probed(
         &mut self,
         count: &Aggregate,
-        literals: &[check::Literal],
         context: &[Literal],
     ) -> Result<Option<Aggregate>, Problem> {
         if self.is_query || count.purpose != Purpose::Faults {
             return Ok(None);
         }
         let bound = self.order(context.iter().filter(|it| !self.is_recursive(it)).cloned().collect())?.bound;
-        let mut widened = count.clone();
-        for literal in literals {
-            if let check::Literal::Aggregate(probed) = literal
-                && probed.span == count.span
-                && probed.purpose != Purpose::Faults
+        let (mut widened, probed) = (count.clone(), self.groups.get(&count.span).into_iter().flatten());
+        widened.group.extend(probed.filter(|it| bound[it.0] && self.types[it.0] == Type::Symbol));
+        Ok(Some(widened))
+    }
+
+    /// Notes the groups of a clause's aggregates. The rules of its errors may have a count of faults without its aggregate.
+    pub(super) fn note_groups(&mut self, body: &[check::Literal]) {
+        for literal in body {
+            if let check::Literal::Aggregate(aggregate) = literal
+                && aggregate.purpose != Purpose::Faults
             {
-                widened.group.extend(probed.group.iter().filter(|it| bound[it.0] && self.types[it.0] == Type::Symbol));
+                self.groups.insert(aggregate.span, aggregate.group.clone());
+                self.note_groups(&aggregate.body);
             }
         }
-        Ok(Some(widened))
     }
 
     fn name_documents(&mut self, expression: &mut Expression, parsed: &mut Vec<(Variable, Expression)>) {

@@ -91,6 +91,7 @@ fn attempt(
         recursion: None,
         span: Span::default(),
         types: Vec::new(),
+        groups: BTreeMap::new(),
     };
     let mut report = Report::default();
     let mut lowered = Vec::with_capacity(clauses.len());
@@ -151,6 +152,8 @@ struct Lowering<'p> {
     span: Span,
     /// Of its variables, and of those added to it. All the rules that come from one clause draw on these.
     types: Vec<Type>,
+    /// Of its aggregates, by where they are written.
+    groups: BTreeMap<Span, BTreeSet<Variable>>,
 }
 
 impl Lowering<'_> {
@@ -159,6 +162,8 @@ impl Lowering<'_> {
         self.recursion = Some(self.head);
         self.span = clause.head.span;
         self.types.clone_from(&clause.variables);
+        self.groups.clear();
+        self.note_groups(&clause.body);
     }
 
     fn clause(&mut self, clause: &Clause) -> Result<(), Problem> {
@@ -176,7 +181,7 @@ impl Lowering<'_> {
                 let widened = self.with_owner_of_documents(aggregate, &body);
                 let context = [context, &body].concat();
                 let aggregate = widened.as_ref().unwrap_or(aggregate);
-                let probe = self.with_owner_of_probed(aggregate, literals, &context)?;
+                let probe = self.with_owner_of_probed(aggregate, &context)?;
                 let flat = self.aggregate(probe.as_ref().unwrap_or(aggregate), &context)?;
                 body.extend(flat);
             }
