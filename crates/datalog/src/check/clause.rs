@@ -57,6 +57,8 @@ pub(crate) struct Aggregate {
     pub purpose: Purpose,
     /// Of one that is caught, the variable whose fault includes those of its keys and its target, if they can have any.
     pub whole_fault: Option<Variable>,
+    /// Within a fallback: a number of the enclosing scope that is above 0 where nothing reads the result. It only spares work.
+    pub unneeded: Option<Variable>,
     pub span: Span,
 }
 
@@ -161,10 +163,15 @@ impl Literal {
 }
 
 impl Aggregate {
+    /// The number that is 0 where it is needed, unless it always is, as for its witnesses.
+    pub fn needed_where(&self) -> Option<Variable> {
+        self.unneeded.filter(|_| self.witnesses.is_empty())
+    }
+
     /// `result = count : { body }`, without a group yet.
     pub fn count(result: Variable, body: Vec<Literal>, purpose: Purpose, span: Span) -> Aggregate {
         let (summary, target) = (Summary::Count, Expression::number(1, span));
-        let (group, witnesses, existential, whole_fault) = Default::default();
+        let (group, witnesses, existential, whole_fault, unneeded) = Default::default();
         Aggregate {
             result,
             kind: Type::Number,
@@ -176,6 +183,7 @@ impl Aggregate {
             existential,
             purpose,
             whole_fault,
+            unneeded,
             span,
         }
     }

@@ -7,7 +7,10 @@ use cutwater_plan::{Expression, Functor, Literal, Partial, Test, Variable, value
 use cutwater_rows::Type;
 
 use super::{Lowering, variables, variables::Part};
-use crate::check::{self, Aggregate, Form, Purpose};
+use crate::{
+    check::{self, Aggregate, Form, Purpose},
+    problem::Problem,
+};
 
 impl Lowering<'_> {
     /// Gives each parsed document of an ordered body a variable, which is defined just before its first use.
@@ -43,6 +46,34 @@ impl Lowering<'_> {
         let mut widened = aggregate.clone();
         widened.group.extend(owner.into_iter().filter(|variable| self.types[variable.0] == Type::Symbol));
         Some(widened)
+    }
+
+    /// A count of faults may mention no tenant, though the aggregate that is written at its place does. So its group gains
+    /// that one's symbols, as far as the `context` grounds them without a recursion.
+    pub(super) fn with_owner_of_probed(
+        &mut self,
+        count: &Aggregate,
+        context: &[Literal],
+    ) -> Result<Option<Aggregate>, Problem> {
+        if self.is_query || count.purpose != Purpose::Faults {
+            return Ok(None);
+        }
+        let bound = self.order(context.iter().filter(|it| !self.is_recursive(it)).cloned().collect())?.bound;
+        let (mut widened, probed) = (count.clone(), self.groups.get(&count.span).into_iter().flatten());
+        widened.group.extend(probed.filter(|it| bound[it.0] && self.types[it.0] == Type::Symbol));
+        Ok(Some(widened))
+    }
+
+    /// Notes the groups of a clause's aggregates. The rules of its errors may have a count of faults without its aggregate.
+    pub(super) fn note_groups(&mut self, body: &[check::Literal]) {
+        for literal in body {
+            if let check::Literal::Aggregate(aggregate) = literal
+                && aggregate.purpose != Purpose::Faults
+            {
+                self.groups.insert(aggregate.span, aggregate.group.clone());
+                self.note_groups(&aggregate.body);
+            }
+        }
     }
 
     fn name_documents(&mut self, expression: &mut Expression, parsed: &mut Vec<(Variable, Expression)>) {

@@ -78,6 +78,7 @@ fn attempt(
         limits: role.limits(),
         budget,
         most_rules: limits.rules,
+        error_budget: Budget::for_errors(limits),
         strata,
         origins,
         declared: relations.len(),
@@ -90,6 +91,7 @@ fn attempt(
         recursion: None,
         span: Span::default(),
         types: Vec::new(),
+        groups: BTreeMap::new(),
     };
     let mut report = Report::default();
     let mut lowered = Vec::with_capacity(clauses.len());
@@ -130,6 +132,7 @@ struct Lowering<'p> {
     limits: &'static Limits,
     budget: Budget,
     most_rules: usize,
+    error_budget: Budget,
     strata: &'p Strata,
     origins: BTreeMap<Span, Origin>,
     /// So many of the relations are the text's.
@@ -149,6 +152,8 @@ struct Lowering<'p> {
     span: Span,
     /// Of its variables, and of those added to it. All the rules that come from one clause draw on these.
     types: Vec<Type>,
+    /// Of its aggregates, by where they are written.
+    groups: BTreeMap<Span, BTreeSet<Variable>>,
 }
 
 impl Lowering<'_> {
@@ -157,6 +162,8 @@ impl Lowering<'_> {
         self.recursion = Some(self.head);
         self.span = clause.head.span;
         self.types.clone_from(&clause.variables);
+        self.groups.clear();
+        self.note_groups(&clause.body);
     }
 
     fn clause(&mut self, clause: &Clause) -> Result<(), Problem> {
@@ -172,7 +179,10 @@ impl Lowering<'_> {
         for literal in literals {
             if let check::Literal::Aggregate(aggregate) = literal {
                 let widened = self.with_owner_of_documents(aggregate, &body);
-                let flat = self.aggregate(widened.as_ref().unwrap_or(aggregate), &[context, &body].concat())?;
+                let context = [context, &body].concat();
+                let aggregate = widened.as_ref().unwrap_or(aggregate);
+                let probe = self.with_owner_of_probed(aggregate, &context)?;
+                let flat = self.aggregate(probe.as_ref().unwrap_or(aggregate), &context)?;
                 body.extend(flat);
             }
         }

@@ -332,6 +332,7 @@ impl<'t> Expander<'_, 't, '_> {
             existential,
             purpose: Purpose::Plain,
             whole_fault: None,
+            unneeded: None,
             span,
         })
     }
