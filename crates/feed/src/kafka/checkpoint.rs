@@ -13,6 +13,7 @@ use super::{
     boundary::{Offsets, Partition},
     continuity::{PackedWitness, Witness},
     describe::Description,
+    resume::Origin,
     spelling::Spelling,
     tombstones::Lease,
     topic::Topic,
@@ -25,9 +26,9 @@ const LARGE_OFFSET: i64 = 999_999_999_999;
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Checkpoint {
     cluster: Option<String>,
-    /// The number of the latest snapshot that was [ordered](super::resume).
+    /// There is none if the latest snapshot was taken by version 0.8.0 or an earlier one.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub(super) order: Option<u32>,
+    pub(super) origin: Option<Origin>,
     topics: BTreeMap<String, TopicOffsets>,
 }
 
@@ -120,14 +121,14 @@ impl Checkpoint {
         };
         Checkpoint {
             cluster,
-            order: None,
+            origin: None,
             topics: topics.iter().map(|(name, topic)| (name.clone(), unread(topic))).collect(),
         }
     }
 
-    /// The `order` of a stored checkpoint, whatever it is of.
-    pub(super) fn order_in(text: &str) -> Option<u32> {
-        serde_json::from_str::<Checkpoint>(text).ok()?.order
+    /// The `origin` of a stored checkpoint, whatever it is of.
+    pub(super) fn origin_in(text: &str) -> Option<Origin> {
+        serde_json::from_str::<Checkpoint>(text).ok()?.origin
     }
 
     /// Reads a stored checkpoint, which must be of the same cluster, topics and relations.
@@ -189,18 +190,19 @@ impl Checkpoint {
     }
 
     /// The oldest witnesses go first, then the last of topics that have an id, then leases, which will count as lapsed,
-    /// then the order, which will count as undone, and then what is known of keys and nulls, which will be taken on trust.
+    /// and then what is known of keys and nulls, which will be taken on trust. The origin goes only if the offsets alone
+    /// fill the checkpoint, and its snapshot will then count as undone.
     fn shorten(&mut self) -> Option<()> {
         let most = self.topics.values_mut().map(|topic| &mut topic.earlier).max_by_key(|earlier| earlier.len())?;
         if !most.is_empty() {
             most.drain(..most.len().div_ceil(8));
         } else if self.topics.values_mut().filter(|it| it.id.is_some()).find_map(|it| it.witness.take()).is_none()
             && self.topics.values_mut().find_map(|topic| topic.lease.take()).is_none()
-            && self.order.take().is_none()
         {
-            let topic =
-                self.topics.values_mut().find(|it| !it.spelling.is_empty() || !it.nulls.is_empty() || it.skipped)?;
-            (topic.spelling, topic.nulls, topic.skipped) = Default::default();
+            match self.topics.values_mut().find(|it| !it.spelling.is_empty() || !it.nulls.is_empty() || it.skipped) {
+                Some(topic) => (topic.spelling, topic.nulls, topic.skipped) = Default::default(),
+                None => _ = self.origin.take()?,
+            }
         }
         Some(())
     }
@@ -279,6 +281,17 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn a_full_checkpoint_keeps_its_origin() {
+        let topic = |number| (format!("t{number}"), json!({"relation": "r", "spelling": {"32769": 0}, "offsets": [7]}));
+        let topics = serde_json::Map::from_iter((0..90).map(topic));
+        let checkpoint: Checkpoint =
+            serde_json::from_value(json!({"origin": [u32::MAX, u32::MAX], "topics": topics})).unwrap();
+        assert!(checkpoint.text(None).len() > CHECKPOINT_BYTES);
+        let text = checkpoint.to_json();
+        assert!(text.len() <= CHECKPOINT_BYTES && Checkpoint::origin_in(&text).is_some(), "{text}");
+    }
 
     #[test]
     fn every_partition_keeps_its_witness_whatever_its_offset() {

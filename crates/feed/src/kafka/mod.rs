@@ -44,7 +44,7 @@ use self::{
     checkpoint::Checkpoint,
     consumer::{Brokers, Polled, Reader, Unanswered, WARNING_INTERVAL, is_passing},
     continuity::{Unproven, Witness},
-    resume::{Attempts, Start},
+    resume::{Attempts, Outdated, Start},
     spelling::Spelling,
     tombstones::{Lapsed, Lease, Renewal},
     topic::{AmbiguousKey, Change, Topic},
@@ -90,7 +90,7 @@ pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infall
     loop {
         let mut sink = Sink::open_for_feed(client, source, &relations, || true)?;
         let Ok(narrowed) = Relation::narrow(sink.relations(), &relations, &mut widths) else {
-            client = sink.close()?;
+            (client, attempts.has_lost_column) = (sink.close()?, true);
             while let Err(lost) = Relation::narrow(&Relation::list(&client, source)?, &relations, &mut widths) {
                 tracing::warn!("{lost}");
                 thread::sleep(CHECK_INTERVAL);
@@ -110,7 +110,8 @@ pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infall
         if sink.is_held() {
             tracing::warn!("the source has part of a change, and stays as it was until this feed goes on");
         }
-        let is_doubt = error.is::<Unproven>() || (error.is::<Lapsed>() && !resume::is_snapshot(&sink));
+        let needs_snapshot = error.is::<Outdated>() || (error.is::<Lapsed>() && !resume::is_snapshot(&sink));
+        let is_doubt = needs_snapshot || error.is::<Unproven>();
         let reads_again = is_doubt || matches!(error.downcast_ref(), Some(SinkError::BecameAlone));
         client = sink.close()?;
         ensure!(
@@ -121,7 +122,7 @@ pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infall
             return Err(error);
         }
         tracing::warn!("beginning again: {error}");
-        (attempts.lapsed, has_begun) = (error.downcast().ok(), true);
+        (attempts.doubt, has_begun) = (needs_snapshot.then(|| error.to_string()), true);
     }
 }
 
@@ -287,7 +288,7 @@ impl<'a> Feed<'a> {
         let topic = &self.topics[&partition.topic];
         let converted = topic.convert(record.key(), record.payload());
         let is_bad = converted.is_err();
-        let change = match converted {
+        let mut change = match converted {
             Ok(change) => Ok(Some(change)),
             Err(error) if error.is::<AmbiguousKey>() && !(self.skip_bad_rows && self.has_fresh_rows) => Err(anyhow!(
                 "{partition}, offset {offset}: {error:#}. To leave such records out, give both --skip-bad-rows and --resnapshot"
@@ -300,6 +301,9 @@ impl<'a> Feed<'a> {
                 "{partition}, offset {offset}: {error:#}. To go on, leave the record out with --skip-bad-rows"
             )),
         };
+        if self.given.origin.is_none() && topic.has_decoded_inner_decimals() {
+            change = Err(Outdated(partition.topic.clone()).into());
+        }
         let bytes = change.as_ref().ok().and_then(Option::as_ref).map_or(1, Change::bytes);
         let content =
             Content { change, is_bad, spelling: topic.spelling_of(record.key()), witness: Witness::of(record) };
@@ -503,7 +507,7 @@ impl<'a> Feed<'a> {
         }
         if is_snapshot {
             tracing::info!(position = self.sink.flush()?, "the snapshot is written");
-            (self.attempts.is_snapshot_ordered, self.attempts.lapsed) = (false, None);
+            self.attempts.note_snapshot_written();
             self.is_alone = self.sink.is_alone()?;
         }
         Ok(())

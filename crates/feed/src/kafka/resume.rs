@@ -4,19 +4,18 @@
 //! Any other snapshot of a source that has been fed is *unasked*, and is taken only if it loses no more records. Its parts say
 //! that they are of such a one, so the same holds for a feed that finds it broken off.
 //!
-//! An ordered snapshot has a random number, which all later checkpoints keep. That shows whether a restore has undone it.
+//! Each checkpoint has the [`Origin`] of its rows. That shows whether a restore has undone a snapshot, and what has been allowed.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Error, Result, anyhow, ensure};
+use serde::{Deserialize, Serialize};
 
 use super::{
     RESNAPSHOT,
-    boundary::{Offsets, offset_in},
     checkpoint::Checkpoint,
     consumer::Brokers,
     continuity::{self, Unproven},
-    tombstones::Lapsed,
     topic::Topic,
 };
 use crate::Sink;
@@ -24,17 +23,27 @@ use crate::Sink;
 /// The checkpoint of the parts of an unasked snapshot. Those of another have none.
 const UNASKED: &str = r#"{"snapshot":"unasked"}"#;
 
+/// What a checkpoint keeps of the latest snapshot: a random number, or 0 for a source's first, which replaces no rows.
+/// And the [`checksum_of_expired`] that the operator has last allowed, as the offsets themselves might not fit.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Origin(u32, u32);
+
+/// A record of this topic has become another row than it would have in the version that took the snapshot.
+#[derive(Debug, thiserror::Error)]
+#[error("topic `{0}` has decimals within arrays, maps or structs, which an earlier version may have left in base 64")]
+pub(super) struct Outdated(pub(super) String);
+
 /// What one attempt leaves for the next.
 #[derive(Default)]
 pub(super) struct Attempts {
     /// Whether `--resnapshot` has yet to be done.
     pub(super) is_snapshot_ordered: bool,
-    /// The number of the latest ordered snapshot that the source is known to have had.
-    pub(super) order: Option<u32>,
-    /// Where the topics began when the operator allowed a snapshot.
-    pub(super) allowed_starts: Offsets,
-    /// What has ended the latest attempt, if the checkpoint does not show it.
-    pub(super) lapsed: Option<Lapsed>,
+    /// That of the latest snapshot that the source is known to have had.
+    pub(super) origin: Origin,
+    /// Whether a restore has undone a column since the latest snapshot.
+    pub(super) has_lost_column: bool,
+    /// Why the latest attempt has ended, if that needs a snapshot and the checkpoint does not show it.
+    pub(super) doubt: Option<String>,
 }
 
 /// How an attempt begins.
@@ -72,13 +81,17 @@ impl Attempts {
         if text == UNASKED {
             return Ok(Start::Snapshot(Some(anyhow!("a snapshot that the feed took by itself was broken off"))));
         }
-        let order = Checkpoint::order_in(text);
-        if self.order.is_some_and(|known| order != Some(known)) {
-            return Ok(Start::Snapshot(Some(anyhow!("a restore has undone the snapshot of a --resnapshot"))));
+        let origin = Checkpoint::origin_in(text);
+        if self.origin != Origin::default() && origin != Some(self.origin) {
+            return Ok(Start::Snapshot(Some(anyhow!("a restore has undone the latest snapshot"))));
         }
-        self.order = order;
+        if self.has_lost_column && origin.is_none() {
+            let why = anyhow!("a restore has undone a column, which a snapshot of an earlier version may have filled");
+            return Ok(Start::Snapshot(Some(why)));
+        }
+        self.origin = origin.unwrap_or_default();
         let mut stored = unread.resumed(text)?;
-        let mut doubt = stored.adopt_options(topics).err().or(self.lapsed.clone().map(Into::into));
+        let mut doubt = stored.adopt_options(topics).err().or(self.doubt.clone().map(Error::msg));
         for name in topics.keys() {
             let (description, known) = (brokers.describe(name)?, stored.topic(name));
             match continuity::check(brokers, name, known, &description, None) {
@@ -98,17 +111,31 @@ impl Attempts {
         Ok(if doubt.is_some() { Start::Snapshot(doubt) } else { Start::Resumed(stored) })
     }
 
-    /// Gives a snapshot that begins at this checkpoint its number. An unasked one fails if it would lose records.
+    /// Gives a snapshot that begins at this checkpoint its origin. An unasked one fails if it would lose records.
     pub(super) fn admit_snapshot(&mut self, start: &mut Checkpoint, unasked: Option<&Error>) -> Result<()> {
+        let (number, expired, Origin(_, allowed)) = (fastrand::u32(1..), checksum_of_expired(start), self.origin);
         if let Some(why) = unasked {
             ensure!(
-                start.offsets().iter().all(|(partition, &offset)| offset <= offset_in(&self.allowed_starts, partition)),
+                expired == 0 || expired == allowed,
                 "{why}, and a snapshot would lack the records that have expired; to take one, {RESNAPSHOT}"
             );
+            self.origin = Origin(number, allowed);
         } else if self.is_snapshot_ordered {
-            (self.order, self.allowed_starts) = (Some(fastrand::u32(..)), start.offsets());
+            self.origin = Origin(number, expired);
         }
-        start.order = self.order;
+        start.origin = Some(self.origin);
         Ok(())
     }
+
+    pub(super) fn note_snapshot_written(&mut self) {
+        *self = Attempts { origin: self.origin, ..Attempts::default() };
+    }
+}
+
+/// Stands for the records that a snapshot from this checkpoint lacks. It is 0 only if there are none.
+fn checksum_of_expired(start: &Checkpoint) -> u32 {
+    start.offsets().into_iter().filter(|(_, offset)| *offset > 0).fold(0, |checksum, (partition, offset)| {
+        let place = format!("{} {} {offset} ", partition.topic, partition.number);
+        crc32c::crc32c_append(checksum, place.as_bytes()).max(1)
+    })
 }

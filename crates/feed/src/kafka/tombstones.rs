@@ -15,7 +15,7 @@ const DEFAULT_RETENTION_MS: u64 = 24 * 60 * 60 * 1000;
 /// How often a lease is renewed in its term. Each time takes a write, though the topic be idle.
 const RENEWALS: u64 = 16;
 
-#[derive(Clone, Debug, thiserror::Error)]
+#[derive(Debug, thiserror::Error)]
 #[error("topic `{0}` may have lost tombstones that the feed had not read within its `delete.retention.ms`")]
 pub(super) struct Lapsed(pub(super) String);
 

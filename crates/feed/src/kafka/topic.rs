@@ -4,7 +4,7 @@
 //! A record's key, if it has one, is the relation's key, and the value may not say otherwise. So a tombstone deletes the
 //! row that the records before it wrote, and the rows are the same whether the topic has been compacted or not.
 
-use std::collections::BTreeMap;
+use std::{borrow::Cow, cell::Cell, collections::BTreeMap};
 
 use anyhow::{Context, Result, bail, ensure};
 use cutwater_api::Row;
@@ -27,6 +27,7 @@ pub(super) struct Topic {
     /// For each column, what stands for a field that is null, or is missing and has no default.
     nulls: Vec<Option<Value>>,
     keys: Keys,
+    has_decoded_inner_decimals: Cell<bool>,
 }
 
 /// Which spelling a topic's keys must have.
@@ -82,7 +83,13 @@ impl Topic {
 
     fn new(relation: Relation, nulls: &[(String, String)]) -> Result<Topic> {
         relation.check_key_is_plain()?;
-        Ok(Topic { nulls: relation.nulls(nulls)?, relation, keys: Keys::AsTheFirst })
+        let nulls = relation.nulls(nulls)?;
+        Ok(Topic { nulls, relation, keys: Keys::AsTheFirst, has_decoded_inner_decimals: Cell::new(false) })
+    }
+
+    /// Whether a field that it has converted had an encoded decimal within an array, a map or a struct.
+    pub(super) fn has_decoded_inner_decimals(&self) -> bool {
+        self.has_decoded_inner_decimals.get()
     }
 
     /// That of the operator's example.
@@ -233,16 +240,24 @@ impl Topic {
         let value = match (field.json(), column.kind) {
             (truth @ ("true" | "false"), ColumnType::Number) => i64::from(truth == "true").into(),
             (_, ColumnType::Json) => {
-                let text = field.text().with_context(|| format!("column `{}`", column.name))?;
+                let text = self.text_of(column, field)?;
                 debezium::check_available(text.as_bytes()).with_context(|| format!("column `{}`", column.name))?;
                 // Debezium gives a document as a string, and so does Connect a decimal.
                 let is_document = text.trim_start().starts_with(['{', '['])
                     && serde_json::from_str::<serde::de::IgnoredAny>(&text).is_ok();
                 column.parse(if is_document || field.is_decimal() { &text } else { field.json() }.as_bytes())?
             }
-            _ => parse(column, field.text().with_context(|| format!("column `{}`", column.name))?.as_bytes())?,
+            _ => parse(column, self.text_of(column, field)?.as_bytes())?,
         };
         self.unless_taken(index, value)
+    }
+
+    fn text_of<'a>(&self, column: &Column, field: Datum<'a>) -> Result<Cow<'a, str>> {
+        let text = field.text().with_context(|| format!("column `{}`", column.name))?;
+        if field.json().starts_with(['{', '[']) && !field.is_decimal() && text != field.json() {
+            self.has_decoded_inner_decimals.set(true);
+        }
+        Ok(text)
     }
 
     /// In a key, the value that stands for null must stand for nothing else.

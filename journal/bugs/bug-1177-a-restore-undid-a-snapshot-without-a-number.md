@@ -1,0 +1,16 @@
+# Bug 1177: a restore undid a snapshot that had no number
+
+**Found by** an independent test of the fix to bug 1111.
+
+**How it showed.** A column was added and filled under 0.8.0. After the upgrade, a restore and an `apply`, a running Kafka feed left it at its default in the older rows.
+
+**The cause.** The feed saw an undone snapshot only by its number, and only a `--resnapshot` of the new version had one. So one that the feed had taken by itself was missed too.
+
+**The fix.** Every snapshot but a source's first has a number. Where the checkpoint is of an earlier version, the loss of a column causes a snapshot.
+Always to take one for a lost column would stop feeds whose records have expired, and which never filled that column in old rows.
+A full checkpoint gave up the number before what it knows of keys and nulls. Now that goes last.
+
+**The cost.** If a restore undoes a snapshot that the feed took by itself, and records have expired since, the feed stops until it is started again.
+A restore to between the `apply` and a snapshot of 0.8.0 is still not noticed, as neither checkpoint has a trace of that snapshot.
+
+**The test.** `tests/system/feeds/test_a_kafka_feed_goes_on_from_the_rows_of_an_earlier_version.py`, and `a_full_checkpoint_keeps_its_origin`.
