@@ -20,7 +20,7 @@ Only the last was built.
 - **It begins at the last `time` of the earlier format.** Every stored number of 0.8.0 that is now read as a steady time is therefore right: when a source was heard, a subscription's acknowledged cut, an archive's note and records.
   Nothing is migrated, and an old snapshot and a replay of old entries come to one state.
 - **A stop of the whole cluster does not count,** as only the calendar could tell its length. That is right for a hold and for a node's lag: a host that boots with a wrong clock must not end the one or trip the other.
-  It is wrong for `stale`, since facts age during a stop. So there, and only there, what the calendar has gained at a new leader's first cut is added.
+  It is wrong for `stale`, since facts age during a stop. So there, and only there, the longer of the two counts: the steady time, or what the clocks now say ([bug 1186](bugs/bug-1186-a-stop-was-missed-under-a-late-clock.md)).
 
 ## What still reads the calendar
 - `--keep`, which is about the times that users name. By steady time a cluster that runs for an hour a day would keep 24 times as much. It doubts a leap instead ([bug 1016](bugs/bug-1016-a-clock-that-was-ahead-ended-the-hold.md)).

@@ -174,6 +174,12 @@ pub struct Cuts {
     /// What that was when the epoch began.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub epoch_steady: Option<u64>,
+    /// What the clocks read at the latest entry with a steady time. Unlike `time`, it goes back when they are corrected.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock: Option<u64>,
+    /// The `time` that goes with each of `heard`, unless that is from before format 13, and so is one itself.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub heard_time: BTreeMap<usize, u64>,
 }
 
 fn is_zero(number: &u64) -> bool {
@@ -236,14 +242,19 @@ impl Cuts {
             }
         }
         self.time = self.time.max(entry.time);
-        let steady = self.steady();
         if let Some(expectations) = entry.expectations {
-            self.heard = expectations.keys().map(|&slot| (slot, *self.heard.get(&slot).unwrap_or(&steady))).collect();
+            self.heard.retain(|slot, _| expectations.contains_key(slot));
+            self.heard_time.retain(|slot, _| expectations.contains_key(slot));
+            for &slot in expectations.keys() {
+                if !self.heard.contains_key(&slot) {
+                    self.hear(slot);
+                }
+            }
             self.expectations = expectations;
         }
         for (slot, head) in entry.heads {
-            if head.position > self.head(slot).position {
-                self.heard.entry(slot).and_modify(|heard| *heard = steady);
+            if head.position > self.head(slot).position && self.heard.contains_key(&slot) {
+                self.hear(slot);
             }
             self.heads.resize(self.heads.len().max(slot + 1), Head::default());
             if head > self.heads[slot] || begins_epoch {
@@ -273,13 +284,20 @@ impl Cuts {
     }
 
     fn advance_steady(&mut self, entry: &CutEntry) {
-        let Some(steady) = entry.steady.map(|steady| steady.max(self.steady())) else { return };
-        // The cluster may have been stopped before a new leader's first cut. Only the calendar tells, and facts have aged meanwhile.
-        if matches!(entry.begins, Begins::Branch(_) | Begins::Epoch(_)) {
-            let stopped = entry.time.saturating_sub(self.time).saturating_sub(steady - self.steady());
-            self.heard.values_mut().for_each(|heard| *heard = heard.saturating_sub(stopped));
+        if let Some(steady) = entry.steady {
+            (self.logged_steady, self.clock) = (Some(steady.max(self.steady())), Some(entry.time));
         }
-        self.logged_steady = Some(steady);
+    }
+
+    fn hear(&mut self, slot: usize) {
+        self.heard.insert(slot, self.steady());
+        self.heard_time.extend(self.logged_steady.map(|_| (slot, self.time)));
+    }
+
+    /// The steady time misses a stop, in which facts age too, and the calendar misses what it is set back by. So the longer counts.
+    fn silence(&self, slot: usize, heard: u64) -> u64 {
+        let time = self.heard_time.get(&slot).copied().unwrap_or(heard);
+        (self.steady() - heard).max(self.clock.unwrap_or(self.time).saturating_sub(time))
     }
 
     fn require_catalog(&mut self, version: u64, effects: &mut Effects) {
@@ -353,7 +371,7 @@ impl Cuts {
 
     /// The sources that have been silent for as long as they may be.
     pub fn stale(&self) -> impl Iterator<Item = SourceId> {
-        let silences = self.expectations.iter().zip(self.heard.values().map(|heard| self.steady() - heard));
+        let silences = self.expectations.iter().zip(self.heard.iter().map(|(&slot, &heard)| self.silence(slot, heard)));
         silences.filter(|((_, expected), silence)| *silence >= expected.every).map(|((slot, _), _)| SourceId(slot - 1))
     }
 
@@ -480,7 +498,7 @@ mod tests {
     }
 
     #[test]
-    fn a_silence_goes_by_the_steady_time_and_by_the_calendar_only_across_a_stop() {
+    fn a_silence_goes_by_the_steady_time_or_by_what_the_clocks_now_say() {
         const HOUR: u64 = 3_600_000;
         let is_stale_after = |later: &[(Begins, u64, u64)]| {
             let expectations = Some([(1, crate::Expectation { every: 2000, has_heartbeats: false })].into());
@@ -501,6 +519,8 @@ mod tests {
         assert!(is_stale_after(&[(Begins::Nothing, HOUR, 10), (Begins::Nothing, 2000, 2000)]));
         assert!(!is_stale_after(&[(Begins::Branch(BranchId(1)), 1999, 1500)]));
         assert!(is_stale_after(&[(Begins::Branch(BranchId(1)), 2000, 10)]));
+        assert!(is_stale_after(&[(Begins::Branch(BranchId(1)), 10, 10), (Begins::Nothing, HOUR, 20)]));
+        assert!(!is_stale_after(&[(Begins::Branch(BranchId(1)), HOUR, 10), (Begins::Nothing, 20, 20)]));
     }
 
     #[test]
