@@ -16,3 +16,5 @@ Pruning keeps what is before a backup that is not whole. A hole before the lates
 **The cost.** One more request for each part of 8 MiB, and one for each record. A takeover waits for the check.
 
 **The tests.** `tests/system/archive/test_holes.py`, which also upgrades an archive of 0.8.0, and those of `holes.rs`.
+
+**Holes before the latest backup.** At first those were neither logged nor counted. An archive from before format 13 is now searched whole, once and beside the archiving, and a record says that this is done. It costs a request for each large record and part.

@@ -12,6 +12,25 @@ import pytest
 from .cluster import BINARY, PORT, Cluster, Node
 from .waiting import HarnessError
 
+# Reading the file that BAD names fails, as at a bad sector.
+BAD_SECTOR = r"""
+#define _GNU_SOURCE
+#include <errno.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int is_bad(int fd) {
+    struct stat bad, file;
+    return getenv("BAD") && !stat(getenv("BAD"), &bad) && !fstat(fd, &file) && bad.st_ino == file.st_ino
+        && bad.st_dev == file.st_dev && (errno = EIO);
+}
+ssize_t read(int fd, void *to, size_t size) { return is_bad(fd) ? -1 : syscall(SYS_read, fd, to, size); }
+ssize_t pread64(int fd, void *to, size_t size, off64_t at) {
+    return is_bad(fd) ? -1 : syscall(SYS_pread64, fd, to, size, at);
+}
+"""
+
 
 def require_root() -> None:
     if os.getuid() != 0:

@@ -145,6 +145,10 @@ fn is_refusal(error: &anyhow::Error) -> bool {
     }
 }
 
+fn is_full(error: &anyhow::Error) -> bool {
+    StoreError::within(error).is_some_and(|it| it.is_full)
+}
+
 /// What a cluster may do with a chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Verdict {
@@ -182,12 +186,19 @@ struct Archiver {
     is_checked: bool,
     /// Whether its last attempt to add cuts has failed.
     is_stuck: bool,
+    /// Whether that was for lack of room.
+    is_full: bool,
+    /// Whether the store is known to create no object twice.
+    is_fit: bool,
+    /// The places of other archives with its id.
+    copies: Vec<Place>,
     is_standing_by: bool,
     /// The last pause that it has made for a restore: the record at which that was asked for, and its end.
     pause: Option<(u64, Instant)>,
     /// While it has written the last record, as far as it knows: that, and the latest backup of its run.
     active: Option<(Record, Option<Manifest>)>,
     backup: BackupJob,
+    survey: Option<JoinHandle<Result<Vec<Damage>>>>,
     pruner: Option<Pruner>,
 }
 
@@ -220,9 +231,13 @@ impl Archiver {
             has_worked: false,
             is_checked: false,
             is_stuck: false,
+            is_full: false,
+            is_fit: false,
+            copies: Vec::new(),
             is_standing_by: false,
             pause: None,
             active: None,
+            survey: None,
             backup,
         }
     }
@@ -230,8 +245,11 @@ impl Archiver {
     /// Adds a record if one is due, and says when to come again. If it `is_ending`, any cut is due.
     fn step(&mut self, is_ending: bool) -> Result<Duration> {
         if !self.has_worked {
-            let why = "ignores the condition that an object be absent, so two archivers could fork an archive there";
-            ensure!(self.archive.is_fit()?, Fatal(format!("the store of {} {why}", self.archive.name())));
+            match self.check_fit() {
+                // It is checked once pruning has made room.
+                Err(error) if is_full(&error) => self.is_full = true,
+                outcome => outcome?,
+            }
         }
         self.id.take_if(|_| is_ending);
         self.poll_backup();
@@ -245,11 +263,19 @@ impl Archiver {
         self.has_worked = true;
         let Some(mut head) = head else {
             let name = self.archive.name();
+            // A note from before format 13 has no steady time, and does not say its endpoint.
+            let is_here =
+                |note: &ArchiveNote| note.place() == self.place() || note.name == name && note.steady.is_none();
             ensure!(
-                !archives.notes.iter().any(|note| note.place() == self.place() && note.exists),
+                !archives.notes.iter().any(|note| is_here(note) && note.exists),
                 "{name} is empty, though the cluster has been archived there. Mount it again, or run `cutwater archive --to {name} \
                  --forget` to have a new archive begin"
             );
+            if archives.notes.iter().any(|note| note.name == name && note.exists) {
+                tracing::warn!(
+                    "{name} is empty, so a new archive begins. The cluster has one with that URL at another endpoint"
+                );
+            }
             return self.begin_run(None, &archives, &tip);
         };
         let verdict = judge(&head.record, archives.cluster, &tip);
@@ -277,16 +303,31 @@ impl Archiver {
         }
         // What is kept is counted back from the chain's end, unless that cannot move on. The store may be full.
         let time = if self.is_stuck { archives.time } else { head.record.last.time };
-        self.pruner.iter_mut().for_each(|pruner| pruner.poll(&self.archive, time));
+        if let Some(pruner) = &mut self.pruner {
+            pruner.check_clock(&self.archive, &head.record, tip.steady)?;
+            pruner.poll(&self.archive, time);
+            // A record must not take the room that pruning frees for its mark.
+            self.is_full.then(|| pruner.finish());
+        }
         let has_hole = active.is_none() && !is_ending && self.mark_hole(&mut head.record)?;
+        if active.is_some() && !head.record.run.is_surveyed {
+            self.poll_survey(&mut head.record);
+        }
         let backup = match active {
             Some((_, backup)) => backup,
             None => self.archive.latest_backup(&head.record)?,
         };
         let is_due = is_ending || has_hole || age >= IDLE_MILLISECONDS || matches!(self.backup, BackupJob::Taken(_));
         let outcome = self.extend_run(head, backup, is_due, (&archives, &tip));
-        self.is_stuck = outcome.is_err();
+        (self.is_stuck, self.is_full) = (outcome.is_err(), outcome.as_ref().is_err_and(is_full));
         outcome
+    }
+
+    fn check_fit(&mut self) -> Result<()> {
+        self.is_fit = self.is_fit || self.archive.is_fit()?;
+        let why = "ignores the condition that an object be absent, so two archivers could fork an archive there";
+        ensure!(self.is_fit, Fatal(format!("the store of {} {why}", self.archive.name())));
+        Ok(())
     }
 
     /// Looks for a hole, unless it has. If there is one, it has the run go on from the last record as one without a backup.
@@ -300,6 +341,22 @@ impl Archiver {
         last.run.gaps += u64::from(complete_through.is_some());
         last.run.backups_from = last.number + 1;
         Ok(true)
+    }
+
+    /// Has the whole archive searched for holes while records go on being added. Once that is done, it counts them in the last record.
+    fn poll_survey(&mut self, last: &mut Record) {
+        match self.survey.take_if(|job| job.is_finished()).map(|job| job.join().expect("a survey does not panic")) {
+            Some(Ok(holes)) => {
+                holes.iter().for_each(|it| tracing::warn!("the archive has a gap among its earlier times, as {it}"));
+                last.run.gaps += holes.len() as u64;
+                last.run.is_surveyed = true;
+            }
+            Some(Err(error)) => tracing::warn!("the search for missing parts has failed, and begins again: {error:#}"),
+            None => {
+                let (archive, last) = (self.archive.clone(), last.clone());
+                self.survey.get_or_insert_with(|| thread::spawn(move || archive.survey(&last)));
+            }
+        }
     }
 
     /// Adds the next cuts, if they have entries or are due anyway.
@@ -353,7 +410,11 @@ impl Archiver {
         }
         let complete_through =
             if backup.is_some() { steady.unwrap_or(copied.last.time) } else { record.run.complete_through() };
-        let note = self.note(&record, complete_through, Standing::Continues, archives)?;
+        let mut note = self.note(&record, complete_through, Standing::Continues, archives);
+        // Only a record that it has added here can tell this place from a copy.
+        if record.writer == self.id {
+            note.aliases = self.aliases(&record, archives)?;
+        }
         let awaits_backup = backup.is_none() && !matches!(self.backup, BackupJob::Idle { .. });
         self.active = Some((record, backup)).filter(|(record, _)| record.writer == self.id);
         self.cluster.ask(Some(ArchiveChange::Note(note)))?;
@@ -392,6 +453,7 @@ impl Archiver {
             after_steady: Some(archives.began),
             gaps: 0,
             backups_from: 0,
+            is_surveyed: head.as_ref().is_none_or(|(head, _)| head.record.run.is_surveyed),
         };
         let (archive, logged_steady) = (fastrand::u64(..), Some(tip.steady));
         let mut record =
@@ -412,7 +474,7 @@ impl Archiver {
             record = Record { archive: before.archive, number: number + 1, bytes: before.bytes, ..record };
         }
         // The floor must wait from now on, however long the store takes. Another archiver may yet come first with this record.
-        let mut note = self.note(&record, record.run.complete_through(), Standing::Continues, archives)?;
+        let mut note = self.note(&record, record.run.complete_through(), Standing::Continues, archives);
         note.record = head.as_ref().map(|(head, _)| (head.record.number, head.record.writer));
         self.cluster.ask(Some(ArchiveChange::Note(ArchiveNote { exists: head.is_some(), ..note })))?;
         if self.append(&record, Writer::new(&self.archive.store, record.number))? {
@@ -428,6 +490,7 @@ impl Archiver {
     }
 
     fn append(&mut self, record: &Record, body: Writer) -> Result<bool> {
+        self.check_fit()?;
         let is_added = self.archive.append(record, body)?;
         if is_added && (std::mem::take(&mut self.is_standing_by) || record.kind == Kind::Begins) {
             tracing::info!(archive = self.archive.name(), cut = record.last.cut.0, "this archiver is active");
@@ -439,23 +502,32 @@ impl Archiver {
         (self.archive.name().to_owned(), self.archive.store.endpoint.clone())
     }
 
-    fn note(
-        &self,
-        record: &Record,
-        complete_through: u64,
-        standing: Standing,
-        known: &Archives,
-    ) -> Result<ArchiveNote> {
-        let mut aliases = Vec::new();
-        for other in known.notes.iter().filter(|it| it.id == record.archive && it.place() != self.place()) {
-            let Some((number, writer)) = other.record else { continue };
-            match self.archive.header(number) {
-                Ok(own) => aliases.extend((own.header.writer == writer).then(|| other.place())),
-                Err(error) => _ = error.downcast::<Damage>()?,
+    /// The other places in the cluster's notes that are this very archive, which has a record.
+    fn aliases(&mut self, record: &Record, known: &Archives) -> Result<Vec<Place>> {
+        let (mut aliases, own) = (Vec::new(), self.place());
+        for other in known.notes.iter().filter(|it| it.id == record.archive && it.place() != own) {
+            let Some(noted) = other.record.filter(|_| !self.copies.contains(&other.place())) else { continue };
+            if self.archive.has_record_of(noted)? {
+                let is_copy = self.is_copy(other, noted, record);
+                if is_copy { &mut self.copies } else { &mut aliases }.push(other.place());
             }
         }
+        Ok(aliases)
+    }
+
+    /// Whether another place in this store is seen to have the record that its note names, and to lack one of this archive.
+    fn is_copy(&self, other: &ArchiveNote, noted: (u64, Option<u64>), record: &Record) -> bool {
+        let store = |(name, endpoint): Place| (name.split_once("://").map(|it| it.0.to_owned()), endpoint);
+        let look = || {
+            let there = Archive::open(&other.name)?;
+            anyhow::Ok(there.has_record_of(noted)? && !there.has_record_of((record.number, record.writer))?)
+        };
+        store(other.place()) == store(self.place()) && look().unwrap_or(false)
+    }
+
+    fn note(&self, record: &Record, complete_through: u64, standing: Standing, known: &Archives) -> ArchiveNote {
         let (name, endpoint) = self.place();
-        Ok(ArchiveNote {
+        ArchiveNote {
             id: record.archive,
             name,
             exists: true,
@@ -468,25 +540,26 @@ impl Archiver {
             endpoint,
             cluster: Some(known.cluster),
             record: Some((record.number, record.writer)),
-            aliases,
-        })
+            aliases: Vec::new(),
+        }
     }
 
     /// Tells the cluster why it may add nothing, so that its status says so, and fails with the same for this archiver's user.
     /// Returns only if the verdict is out of date: a cluster may be long in answering, and be restored meanwhile.
-    fn refuse(&self, Head { number, record }: &Head, verdict: Verdict, archives: &Archives) -> Result<()> {
+    fn refuse(&mut self, Head { number, record }: &Head, verdict: Verdict, archives: &Archives) -> Result<()> {
         let is_same = |now: Head| (now.record.run.number, &now.record.kind) == (record.run.number, &record.kind);
         if !self.archive.head()?.is_some_and(is_same) {
             return Ok(());
         }
-        let (name, time) = (self.archive.name(), format_time(record.last.time));
+        let (name, time) = (self.archive.name().to_owned(), format_time(record.last.time));
         let anyway =
             format!("To archive this cluster there all the same, after a gap, add `--continue-after {number}`");
         let Verdict::Refuse(standing) = verdict else {
             bail!(Fatal(format!("the last record of {name} is damaged, and the last good time is {time}. {anyway}")));
         };
         let is_own = record.run.cluster == archives.cluster;
-        let note = self.note(record, if is_own { record.steady() } else { archives.began }, standing, archives)?;
+        let mut note = self.note(record, if is_own { record.steady() } else { archives.began }, standing, archives);
+        note.aliases = self.aliases(record, archives)?;
         let is_noted = |it: &ArchiveNote| (it.place(), it.id, it.standing) == (note.place(), note.id, standing);
         let is_settled = |now: &Archives| now.cluster != archives.cluster || now.notes.iter().any(is_noted);
         let settled = settle(&self.cluster, ArchiveChange::Note(note.clone()), is_settled)

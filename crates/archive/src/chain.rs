@@ -82,6 +82,9 @@ pub(crate) struct Run {
     /// No backup from before this record counts, as a [hole](crate::holes) has been found there.
     #[serde(default)]
     pub(crate) backups_from: u64,
+    /// Whether `gaps` has the holes that versions before format 13 may have left anywhere in the archive.
+    #[serde(default)]
+    pub(crate) is_surveyed: bool,
 }
 
 impl Run {
@@ -157,6 +160,14 @@ impl Archive {
     /// Whether the store has a record. If it lacks the last, a folder may have been unmounted, or a bucket emptied.
     pub(crate) fn has_record(&self, number: u64) -> Result<bool> {
         self.store.has(&name_of(number))
+    }
+
+    /// Whether it has a sound record with this number and this writer.
+    pub(crate) fn has_record_of(&self, (number, writer): (u64, Option<u64>)) -> Result<bool> {
+        match self.header(number) {
+            Ok(object) => Ok(object.header.writer == writer),
+            Err(error) => error.downcast::<Damage>().map(|_| false),
+        }
     }
 
     /// Adds a record, unless the chain no longer ends just before it. After an error, it may be there all the same.
@@ -255,6 +266,7 @@ pub(crate) mod tests {
             after_steady: None,
             gaps: 0,
             backups_from: 0,
+            is_surveyed: true,
         };
         Record { archive: 1, number, writer: None, kind: Kind::Cuts, run, last, bytes: 0, logged_steady: None }
     }

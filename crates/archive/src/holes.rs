@@ -1,4 +1,4 @@
-//! Finds out whether an archive has all the parts that a restore of its last cut needs.
+//! Finds out whether an archive has all the parts that a restore needs.
 //!
 //! An archiver names only parts that it has seen stored. But earlier versions did not look, and others may delete from a store.
 
@@ -7,6 +7,7 @@ use cutwater_protocol::Cut;
 
 use crate::{
     Archive,
+    backups::Listed,
     chain::Record,
     object::{Damage, Object, PART_BYTES},
 };
@@ -32,6 +33,48 @@ impl Archive {
             }
         }
         Ok(in_backup.map(|damage| Hole { damage, complete_through: Some(last.run.complete_through()) }))
+    }
+
+    /// Looks at all that is kept up to a record, but for the hole that this marks. Gives one for each stretch that ends with a whole
+    /// backup or with its run. It reads a header for each large record, so it may take long.
+    pub(crate) fn survey(&self, last: &Record) -> Result<Vec<Damage>> {
+        let backups = Vec::from_iter(self.backups()?.into_iter().filter(|it| it.record < last.number));
+        let mut found = Vec::new();
+        for run in backups.chunk_by(|a, b| a.run == b.run) {
+            let mut whole = Vec::new();
+            for (index, &backup) in run.iter().enumerate() {
+                match self.whole_backup(backup)? {
+                    Ok(manifest) => whole.push((backup, manifest)),
+                    // No earlier one leads round it.
+                    Err(damage) if index == 0 => found.push((backup, damage)),
+                    Err(_) => {}
+                }
+            }
+            let ends = whole.iter().skip(1).map(|(_, next)| next.after.clone());
+            let ends = ends.chain(self.end_of_run(run[0], last)?);
+            for (index, ((backup, manifest), end)) in whole.iter().zip(ends).enumerate() {
+                let saved = if index == 0 { manifest.point.cut } else { Cut(0) };
+                let hole = self.find_hole_between(manifest.after.clone(), end, saved)?;
+                found.extend(hole.map(|it| (*backup, it.damage)));
+            }
+        }
+        // What has been pruned meanwhile is no hole.
+        let kept = self.backups()?;
+        let marked = backups.iter().rfind(|it| it.run == last.run.number && it.record < last.run.backups_from);
+        found.retain(|(backup, _)| kept.contains(backup) && Some(backup) != marked);
+        Ok(found.into_iter().map(|(_, damage)| damage).collect())
+    }
+
+    /// The last record of a backup's run, up to one of a later run. `None` if a header on the way is damaged.
+    fn end_of_run(&self, backup: Listed, last: &Record) -> Result<Option<Record>> {
+        let mut end = last.clone();
+        while end.run.number > backup.run {
+            match self.header(end.run.number - 1) {
+                Ok(object) => end = object.header,
+                Err(error) => return error.downcast::<Damage>().map(|_| None),
+            }
+        }
+        Ok(Some(end))
     }
 
     /// The first among the records after one and up to another, but for those that a backup of some cut spares. Each says how many

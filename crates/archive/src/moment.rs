@@ -18,11 +18,6 @@ impl Moment {
     pub(crate) fn limit(moment: Option<Moment>) -> (u64, Cut) {
         (moment.map_or(u64::MAX, |it| it.time), moment.and_then(|it| it.cut).unwrap_or(Cut(u64::MAX)))
     }
-
-    /// Whether it may mean this cut even if the archive has no later one.
-    pub(crate) fn names(self, point: Point) -> bool {
-        self.time == point.time && self.cut.is_none_or(|cut| cut == point.cut)
-    }
 }
 
 impl From<Point> for Moment {

@@ -30,17 +30,17 @@ const PARTS_IN_FLIGHT: usize = 4;
 /// No object's header ends later.
 pub(crate) const HEADER_BYTES: u64 = 16 << 10;
 
-/// An object is not as it was written.
+/// An object is not as it was written, or it alone cannot be read.
 #[derive(Debug, thiserror::Error)]
 #[error("the object {name} {fault}")]
 pub(crate) struct Damage {
     pub(crate) name: String,
-    pub(crate) fault: &'static str,
+    pub(crate) fault: String,
 }
 
 impl Damage {
-    pub(crate) fn of(name: &str, fault: &'static str) -> Damage {
-        Damage { name: name.to_owned(), fault }
+    pub(crate) fn of(name: &str, fault: &str) -> Damage {
+        Damage { name: name.to_owned(), fault: fault.to_owned() }
     }
 }
 
@@ -136,7 +136,7 @@ impl Writer {
 impl Write for Writer {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if self.piece.len() == PART_BYTES {
-            self.await_uploads(PARTS_IN_FLIGHT - 1).map_err(io::Error::other)?;
+            self.await_uploads(PARTS_IN_FLIGHT - 1).map_err(to_io)?;
             let mut part = std::mem::replace(&mut self.piece, Vec::with_capacity(PART_BYTES + size_of::<u64>()));
             part.extend(self.body.checksum(self.body.parts, &part));
             self.uploads.push_back(self.store.create(&self.body.part(self.body.parts), part));
@@ -149,7 +149,7 @@ impl Write for Writer {
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.await_uploads(0).map_err(io::Error::other)
+        self.await_uploads(0).map_err(to_io)
     }
 }
 
@@ -189,6 +189,11 @@ impl<H: DeserializeOwned> Object<H> {
     }
 }
 
+/// A [`StoreError`] can still be told within it.
+fn to_io(error: anyhow::Error) -> io::Error {
+    error.downcast::<StoreError>().map_or_else(io::Error::other, io::Error::other)
+}
+
 struct Reader<I> {
     piece: Bytes,
     pieces: I,
@@ -197,9 +202,7 @@ struct Reader<I> {
 impl<I: Iterator<Item = Result<Bytes>>> Read for Reader<I> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.piece.is_empty() {
-            let wrap =
-                |error: anyhow::Error| error.downcast::<StoreError>().map_or_else(io::Error::other, io::Error::other);
-            self.piece = self.pieces.next().transpose().map_err(wrap)?.unwrap_or_default();
+            self.piece = self.pieces.next().transpose().map_err(to_io)?.unwrap_or_default();
         }
         (&mut self.piece).reader().read(buffer)
     }

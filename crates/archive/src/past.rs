@@ -161,7 +161,7 @@ impl Archive {
             Ok(outcome.is_err() || logs.has_queued())
         })?;
         outcome?;
-        self.check_reach(reaches, &replay.logs)?;
+        self.check_reach(reaches, &replay)?;
         ensure!(watched.has_existed, "there was no query `{query}` in that time");
         Ok(())
     }
@@ -181,15 +181,15 @@ impl Archive {
 
     fn replay_to(&self, time: Option<Moment>, head: &Head, scratch: &Path, purpose: Purpose) -> Result<Replay<'_>> {
         let (replay, reaches) = self.seek((time, head), scratch, purpose)?;
-        self.check_reach(reaches, &replay.logs)?;
+        self.check_reach(reaches, &replay)?;
         if !replay.logs.knows_rows() {
             bail!("the first backup of {} has all of a batch that was not over then; name a later time", self.name());
         }
         Ok(replay)
     }
 
-    fn check_reach(&self, reaches: bool, logs: &Replayer) -> Result<()> {
-        ensure!(reaches, "{} has nothing after {}", self.name(), format_time(logs.point().time));
+    fn check_reach(&self, reaches: bool, replay: &Replay) -> Result<()> {
+        ensure!(reaches, "{} has nothing after {}", self.name(), replay.moment());
         Ok(())
     }
 }

@@ -6,6 +6,7 @@ use std::{
     io::{BufReader, BufWriter, Write},
     path::Path,
     sync::Arc,
+    time::UNIX_EPOCH,
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -49,6 +50,8 @@ pub(crate) struct Replay<'a> {
     pub(crate) logs: Replayer,
     /// The last record that has no later cut.
     passed: Record,
+    /// The last time that two records have had, as the clocks were set back.
+    stood_at: Option<u64>,
 }
 
 impl<'a> Replay<'a> {
@@ -60,7 +63,18 @@ impl<'a> Replay<'a> {
         }
         let logs = Replayer::load(BufReader::new(body), Arc::new(FileDisk::open(scratch)?))?;
         ensure!(logs.point() == object.header.point, Damage::of(&object.name, "is of another cut than it says"));
-        Ok(Replay { archive, logs, passed: object.header.after })
+        Ok(Replay { archive, logs, passed: object.header.after, stood_at: None })
+    }
+
+    /// What names its cut even if the archive has no later one. A time does not if it stands, or has yet to come: later cuts have it too.
+    pub(crate) fn moment(&self) -> Moment {
+        let point = self.logs.point();
+        let is_ahead = UNIX_EPOCH.elapsed().is_ok_and(|now| now.as_millis() < point.time.into());
+        Moment { time: point.time, cut: (is_ahead || self.stood_at == Some(point.time)).then_some(point.cut) }
+    }
+
+    fn is_at(&self, time: Option<Moment>) -> bool {
+        time.is_some_and(|it| it == self.moment() || it == self.logs.point().into())
     }
 
     /// Goes on to the last cut at or before a time, or without one to the head. Returns whether the archive is known to reach the time.
@@ -79,24 +93,24 @@ impl<'a> Replay<'a> {
         let began = self.logs.point().time;
         let bar = progress("replaying cuts", Moment::limit(time).0.min(head.record.last.time).saturating_sub(began));
         for object in self.archive.records(self.passed.number + 1..=head.number) {
-            let good = self.logs.point();
+            let (good, moment) = (self.logs.point(), self.moment());
             match object.and_then(|object| self.take_record(object, &mut take)) {
                 Ok(None) => bar.set_position(self.logs.point().time - began),
                 Ok(Some(true)) => return Ok(true),
                 Ok(Some(false)) => break,
                 Err(error) if StoreError::is_cause_of(&error) => return Err(self.archive.unreachable(error)),
-                Err(_) if time.is_some_and(|it| it.names(good)) && self.logs.point() == good => return Ok(true),
+                Err(_) if self.is_at(time) && self.logs.point() == good => return Ok(true),
                 Err(error) => {
-                    bail!("{}: {error:#}. The last good time is {}", self.archive.name(), format_time(good.time))
+                    bail!("{}: {error:#}. The last good time is {moment}", self.archive.name())
                 }
             }
         }
-        let (end, is_named) = (self.logs.point().time, time.is_some_and(|it| it.names(self.logs.point())));
+        let (end, is_named) = (self.moment(), self.is_at(time));
         if !is_named && head.record.run.number != self.passed.run.number {
             let next = self.archive.backups()?.into_iter().find(|it| it.run > self.passed.run.number);
             let until =
                 next.map_or("and no backup since".to_owned(), |next| format!("until {}", format_time(next.time)));
-            bail!("{} has a gap after {}, {until}. That is the last good time", self.archive.name(), format_time(end));
+            bail!("{} has a gap after {end}, {until}. That is the last good time", self.archive.name());
         }
         Ok(time.is_none() || is_named)
     }
@@ -117,6 +131,9 @@ impl<'a> Replay<'a> {
                 return Ok(Some(true));
             }
             ensure!(self.logs.point() == record.last, Damage::of(&object.name, "is of another history"));
+        }
+        if record.last.time == self.passed.last.time {
+            self.stood_at = Some(record.last.time);
         }
         self.passed = object.header;
         Ok(None)
@@ -194,7 +211,7 @@ impl Archive {
             reaches,
             "{} has nothing after {}. Let its archiver catch up, or restore that time",
             self.name(),
-            format_time(replay.logs.point().time)
+            replay.moment()
         );
         let mut has_lost = false;
         let id = loop {

@@ -29,7 +29,7 @@ use tokio::{
 };
 use url::Url;
 
-use crate::transport::Connector;
+use crate::{object::Damage, transport::Connector};
 
 /// For how long a request is repeated while the store is away or throttles it.
 const RETRY_TIME: Duration = Duration::from_secs(15);
@@ -37,6 +37,18 @@ const RETRY_TIME: Duration = Duration::from_secs(15);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// So many requests that carry little are under way at a time.
 pub(crate) const SMALL_REQUESTS: usize = 16;
+/// What a file system says of a bad sector or a bad checksum: `EIO`, `EBADMSG` and `EUCLEAN`.
+const BAD_FILE: [i32; 3] = [5, 74, 117];
+/// What a store says of an object that is in cold storage, or whose key is gone.
+const BAD_OBJECT: [&str; 5] = [
+    "InvalidObjectState",
+    "BlobArchived",
+    "KMS.DisabledException",
+    "KMS.NotFoundException",
+    "KMSInvalidStateException",
+];
+/// What either says if it has no room.
+const FULL: [&str; 4] = ["No space left on device", "quota exceeded", "QuotaExceeded", "507 Insufficient Storage"];
 
 #[derive(Clone)]
 pub(crate) struct Store {
@@ -54,13 +66,19 @@ pub(crate) struct StoreError {
     text: String,
     /// Whether the store has said that it does not allow this, or has no such bucket.
     pub(crate) is_refusal: bool,
+    /// Whether it has no room. Then it has not refused.
+    pub(crate) is_full: bool,
 }
 
 impl StoreError {
     /// Whether that is what an error is, which then says nothing about the archive.
     pub(crate) fn is_cause_of(error: &anyhow::Error) -> bool {
-        let inner = error.downcast_ref::<io::Error>().and_then(io::Error::get_ref);
-        error.is::<StoreError>() || inner.is_some_and(|it| it.is::<StoreError>())
+        StoreError::within(error).is_some()
+    }
+
+    /// The one that an error is, even as that of a reader or a writer.
+    pub(crate) fn within(error: &anyhow::Error) -> Option<&StoreError> {
+        error.downcast_ref().or_else(|| error.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref())
     }
 }
 
@@ -70,7 +88,8 @@ impl From<Error> for StoreError {
         // A listing's errors are all of one kind.
         let has_status = ["400 Bad Request", "401 Unauthorized", "403 Forbidden", "404 Not Found"];
         let is_refusal = !matches!(error, Error::Generic { .. }) || has_status.iter().any(|it| text.contains(it));
-        StoreError { text: without_secrets(&text), is_refusal }
+        let is_full = FULL.iter().any(|it| text.contains(it));
+        StoreError { text: without_secrets(&text), is_refusal: is_refusal && !is_full, is_full }
     }
 }
 
@@ -87,7 +106,12 @@ pub(crate) struct Pending<T>(JoinHandle<Result<T, Error>>, Arc<Runtime>);
 
 impl<T> Pending<T> {
     pub(crate) fn wait(self) -> Result<T> {
-        Ok(self.1.block_on(self.0)?.map_err(StoreError::from)?)
+        self.1.block_on(self.0)?.map_err(|error| match error {
+            Error::Generic { source, .. } if source.is::<Damage>() => {
+                (*source.downcast::<Damage>().expect("its type is checked")).into()
+            }
+            error => StoreError::from(error).into(),
+        })
     }
 }
 
@@ -188,23 +212,16 @@ impl Store {
         })
     }
 
-    /// An object, if it is there.
+    /// An object, if it is there. If it alone cannot be read, that is a [`Damage`].
     pub(crate) fn get(&self, name: &str) -> Pending<Option<Bytes>> {
         let path = Path::from(name);
-        self.start(async move |objects| unless_missing(async { objects.get(&path).await?.bytes().await }.await))
+        self.start(async move |objects| read(&*objects, &path, None).await)
     }
 
     /// The same, but at most its first so many bytes.
     pub(crate) fn get_start(&self, name: &str, bytes: u64) -> Pending<Option<Bytes>> {
         let path = Path::from(name);
-        let get = async move |objects: Arc<dyn ObjectStore>| match objects.get_range(&path, 0..bytes).await {
-            // An empty object has no range.
-            Err(Error::Generic { .. }) if objects.head(&path).await.is_ok_and(|it| it.size == 0) => {
-                Ok(Some(Bytes::new()))
-            }
-            got => unless_missing(got),
-        };
-        self.start(get)
+        self.start(async move |objects| read(&*objects, &path, Some(bytes)).await)
     }
 
     /// The outcomes of a request for each of some objects in turn, of which so many are made ahead.
@@ -275,6 +292,36 @@ impl Store {
         };
         self.start(delete).wait()
     }
+}
+
+/// An object, or its start. A mount that is away gives the error of a bad sector too, so the store must answer between two attempts.
+async fn read(objects: &dyn ObjectStore, path: &Path, bytes: Option<u64>) -> Result<Option<Bytes>, Error> {
+    match read_once(objects, path, bytes).await {
+        Err(error) if is_of_one_object(&error) => drop(objects.list_with_delimiter(None).await?),
+        outcome => return outcome,
+    }
+    read_once(objects, path, bytes).await.map_err(|error| {
+        if !is_of_one_object(&error) {
+            return error;
+        }
+        let damage = Damage::of(path.as_ref(), &format!("cannot be read ({})", StoreError::from(error)));
+        Error::Generic { store: "store", source: damage.into() }
+    })
+}
+
+async fn read_once(objects: &dyn ObjectStore, path: &Path, bytes: Option<u64>) -> Result<Option<Bytes>, Error> {
+    let Some(bytes) = bytes else { return unless_missing(async { objects.get(path).await?.bytes().await }.await) };
+    match objects.get_range(path, 0..bytes).await {
+        // An empty object has no range.
+        Err(Error::Generic { .. }) if objects.head(path).await.is_ok_and(|it| it.size == 0) => Ok(Some(Bytes::new())),
+        got => unless_missing(got),
+    }
+}
+
+fn is_of_one_object(error: &Error) -> bool {
+    let (text, mut causes) = (error.to_string(), anyhow::Chain::new(error));
+    causes.any(|it| it.downcast_ref().and_then(io::Error::raw_os_error).is_some_and(|it| BAD_FILE.contains(&it)))
+        || BAD_OBJECT.iter().any(|code| text.contains(code))
 }
 
 /// Some tools mark a folder with an object, which is listed within it.

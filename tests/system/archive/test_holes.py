@@ -77,6 +77,30 @@ def test_an_archive_that_lacks_a_part_says_so_and_gets_another_backup(first, whe
         assert archive.note()["gaps"] == 1
 
 
+@pytest.mark.bug(1013)
+@pytest.mark.skipif(not EARLIER, reason="EARLIER_BINARY is not set")
+@pytest.mark.parametrize("where", ["backup", "record"])
+def test_a_hole_from_before_the_latest_backup_is_counted_once_after_the_upgrade(where):
+    with Cluster(BLOBS, binary=EARLIER) as cluster:
+        archive = Archive(cluster)
+        archive.stop(start_with_parts(archive, where))
+        lost = min(archive.folder.glob("parts/*"))
+        archiver = archive.start("--keep", "40s")
+        eventually(lambda: "a backup is archived" in archiver.said())
+        archive.stop(archiver)
+        cluster.stop()
+        lost.unlink()
+        cluster.binary = BINARY
+        cluster.start()
+        archiver = archive.start()
+        assert wait_for(lambda: archive.note()["gaps"] == 1) and f"parts/{lost.name} is missing" in archiver.said()
+        archive.stop(archiver)
+        archiver = archive.start()
+        assert_restores_a_later_write(archive)
+        archive.catch_up()
+        assert archive.note()["gaps"] == 1 and "is missing" not in archiver.said()
+
+
 @pytest.mark.skipif(not EARLIER, reason="EARLIER_BINARY is not set")
 def test_an_archive_goes_on_through_the_upgrade_with_each_diff_once():
     """The earlier archiver runs on until the cluster has taken writes in the new format."""

@@ -1,0 +1,41 @@
+"""While the cuts' time stands, `restore --at` that time has all writes before it, or is refused.
+
+The clocks are ahead for a moment and corrected, so all cuts have one time for a while. The archiver is paused. Ten
+writes are confirmed, and the operator restores the time that `status` shows after them. In the control no clock is
+set.
+"""
+
+import signal
+
+import pytest
+from harness import Cluster, eventually
+from harness.archives import BLOBS, Archive
+from harness.clocks import FastClock
+from harness.recovery import await_more_cuts
+from harness.steps import status
+
+
+@pytest.mark.bug(1187)
+@pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
+def test_a_restore_at_a_time_that_stands_has_the_writes_before_it(trigger, monkeypatch):
+    clock = FastClock(cluster := Cluster(BLOBS), monkeypatch)
+    with cluster:
+        archive = Archive(cluster)
+        archiver = archive.start()
+        archive.catch_up()
+        if trigger:
+            clock.leap()
+        await_more_cuts(cluster)
+        cluster.write("s", insert={"blob": [["early"]]})
+        cut = status(cluster)["cut"]
+        eventually(lambda: archive.note()["cut"] >= cut)
+        archiver.signal(signal.SIGSTOP)
+        for n in range(10):
+            cluster.write("s", insert={"blob": [[str(n)]]})
+        await_more_cuts(cluster)
+        new = Cluster(BLOBS, port=cluster.port + 100)
+        done = archive.cli("restore", "--data", new.data(), "--at", status(cluster)["time"])
+        if "has nothing after" not in done.stderr:
+            with new:
+                rows = new.ok("operator", "GET", "/v1/relations/s/blob")["rows"]
+            assert len(rows) == 11, f"the restore has succeeded with {rows}: {done.stdout}"
