@@ -546,6 +546,8 @@ Each entry says how the bug showed, who found it, what caused it, how it was fix
 - [Bug 1044: preparing a query was not metered](bug-1044-preparing-a-query-was-not-metered.md)
 - [Bug 1045: an audit held its whole input](bug-1045-an-audit-held-its-whole-input.md)
 - [Bug 1052: a read with a long key escaped its work](bug-1052-a-read-escaped-its-work.md)
+- [Bug 1054: the rows of a removed relation counted against `facts` for ever](bug-1054-dropped-rows-count-against-facts.md)
+- [Bug 1064: a log server kept a mark of damage from before it had logs](bug-1064-stale-mark-of-damage.md)
 - [Bug 1069: a slow link passed for damage](bug-1069-a-slow-link-passed-for-damage.md)
 - [Bug 1070: a restore from afar lost every race for the next record](bug-1070-a-far-restore-lost-every-race.md)
 - [Bug 1071: a folder's marker passed for a record](bug-1071-a-folder-marker-passed-for-a-record.md)
@@ -556,17 +558,36 @@ Each entry says how the bug showed, who found it, what caused it, how it was fix
 - [Bug 1076: cuts that share a millisecond could not be named in an archive](bug-1076-cuts-of-one-millisecond-had-no-names.md)
 - [Bug 1077: a `clear` with `where` kept a feed from starting](bug-1077-a-clear-with-where-stopped-a-feed.md)
 - [Bug 1078: one JSON name stopped a feed for good](bug-1078-one-json-name-stopped-a-feed.md)
+- [Bug 1079: an account was refused beside another of its tenant](bug-1079-an-account-was-refused-beside-another.md)
 - [Bug 1080: a query that shared rows never came back](bug-1080-a-query-that-shared-rows-never-came-back.md)
 - [Bug 1081: a trial read the rows of a tenant that waited](bug-1081-a-trial-read-a-waiting-tenant.md)
+- [Bug 1082: no client acknowledged the cursor that it was given](bug-1082-given-cursor-not-acknowledged.md)
+- [Bug 1083: paging stopped at a row of over 196 kB](bug-1083-paging-stops-at-a-long-row.md)
 - [Bug 1084: a sink exited at a row that its receiver would take](bug-1084-a-row-that-the-receiver-would-take.md)
 - [Bug 1085: a `409` without a cursor ended a sink at once](bug-1085-a-409-without-a-cursor.md)
+- [Bug 1087: with a shared `tls.Config`, Go's client got nothing through a proxy with HTTP/2](bug-1087-go-shared-tls-config.md)
+- [Bug 1088: behind the manual's load balancer, a long preview always got `504`](bug-1088-load-balancer-cuts-off-a-preview.md)
+- [Bug 1089: on examples/aws, `why --absent` cut off the real cause](bug-1089-the-real-cause-was-cut-off.md)
+- [Bug 1093: a standby that followed the Go README repeated a diff](bug-1093-go-recipe-repeats-a-diff.md)
+- [Bug 1100: two saved answers at one cut stopped a reader for good](bug-1100-two-saved-answers-at-one-cut.md)
+- [Bug 1101: the late release of a merged diff ended a replay](bug-1101-a-late-release-ended-a-replay.md)
+- [Bug 1102: the release of a merged diff freed larger diffs](bug-1102-a-release-freed-larger-diffs.md)
+- [Bug 1103: a query that broke later ended a replay](bug-1103-a-broken-query-ended-a-replay.md)
+- [Bug 1104: an ordered snapshot passed a later large diff](bug-1104-an-ordered-snapshot-passed-a-large-diff.md)
 - [Bug 1110: a Kafka feed dropped expired rows unasked](bug-1110-a-kafka-feed-dropped-expired-rows-unasked.md)
 - [Bug 1111: a feed lost a column in a restore](bug-1111-a-feed-lost-a-column-in-a-restore.md)
+- [Bug 1112: a small replacement landed inside a large one](bug-1112-a-small-replacement-landed-inside-a-large-one.md)
 - [Bug 1113: a subscription's token had no failover](bug-1113-a-subscriptions-token-had-no-failover.md)
 - [Bug 1114: an empty fetch passed for compaction](bug-1114-an-empty-fetch-passed-for-compaction.md)
 - [Bug 1115: Go wrote named bytes in base 64](bug-1115-go-wrote-named-bytes-in-base-64.md)
 - [Bug 1116: `explain` showed a row that a view gives to another tenant](bug-1116-explain-by-another-column.md)
+- [Bug 1117: a tenant's replacement went in parts](bug-1117-a-tenants-replacement-went-in-parts.md)
+- [Bug 1118: Go's `Settle` spun without a token](bug-1118-settle-spun-without-a-token.md)
+- [Bug 1120: a backup after a restore killed the log servers in turn](bug-1120-a-backup-after-a-restore-killed-the-log-servers.md)
 - [Bug 1121: `recover` opened a source, or explanations, to tenants again](bug-1121-recover-opened-a-source-again.md)
+- [Bug 1122: each revision within the retention costs more than the last](bug-1122-each-revision-costs-more.md)
+- [Bug 1123: one `show` of a large source killed every examiner](bug-1123-one-show-killed-the-examiners.md)
+- [Bug 1124: `recover` ran out of open files](bug-1124-recover-ran-out-of-open-files.md)
 - [Bug 1140: `now() - strlen(1)` in a query ended the gateway](bug-1140-a-constant-of-the-wrong-type.md)
 - [Bug 1145: two stores with one URL shared a note](bug-1145-two-stores-with-one-url-shared-a-note.md)
 - [Bug 1146: an error with status 200 passed for an empty listing](bug-1146-an-error-passed-for-an-empty-listing.md)
@@ -581,3 +602,39 @@ Each entry says how the bug showed, who found it, what caused it, how it was fix
 - [Bug 1167: `revoke` spared a token that had not been used yet](bug-1167-a-lead-that-no-token-had-shown.md)
 - [Bug 1168: a new table of changes under the old name had no gap](bug-1168-a-new-table-under-the-old-name.md)
 - [Bug 1169: a `413` that passed ended a sink at once](bug-1169-a-passing-413.md)
+- [Bug 1170: after an upgrade, a tombstone missed a key that was in base 64](bug-1170-old-decimals-stayed-after-an-upgrade.md)
+- [Bug 1171: the longest row was chosen without its escapes](bug-1171-the-longest-row-was-chosen-without-its-escapes.md)
+- [Bug 1172: a large round integer became a double](bug-1172-a-large-round-integer-became-a-double.md)
+- [Bug 1173: replacements used up a tenant's producers](bug-1173-replacements-used-up-a-tenants-producers.md)
+- [Bug 1174: an exponent stopped a Python watch](bug-1174-an-exponent-stopped-a-python-watch.md)
+- [Bug 1175: commands refused documents that a source takes](bug-1175-commands-refused-documents-that-a-source-takes.md)
+- [Bug 1176: the last day of 9999 was no time](bug-1176-the-last-day-of-9999-was-no-time.md)
+- [Bug 1177: a restore undid a snapshot that had no number](bug-1177-a-restore-undid-a-snapshot-without-a-number.md)
+- [Bug 1178: a restarted Kafka feed stopped at a restore](bug-1178-a-restarted-kafka-feed-stopped-at-a-restore.md)
+- [Bug 1180: one bad sector stopped every restore](bug-1180-a-bad-sector-stopped-every-restore.md)
+- [Bug 1181: one old record with a bad sector stopped all archiving](bug-1181-a-bad-sector-stopped-archiving.md)
+- [Bug 1182: an upload that was never answered stopped archiving for five minutes](bug-1182-an-unanswered-upload-took-five-minutes.md)
+- [Bug 1183: an empty store went unnoticed after the upgrade](bug-1183-an-empty-store-after-the-upgrade.md)
+- [Bug 1184: a copy whose archiver started first took the original's note](bug-1184-a-copy-that-started-first.md)
+- [Bug 1185: an archive without a free inode was never pruned](bug-1185-no-pruning-without-a-free-inode.md)
+- [Bug 1186: a stop did not count for `stale` if the clock was set late](bug-1186-a-stop-was-missed-under-a-late-clock.md)
+- [Bug 1187: a restore at a time that stood lacked confirmed writes](bug-1187-a-restore-at-a-time-that-stood.md)
+- [Bug 1188: an archiver that started under a wrong clock pruned within `--keep`](bug-1188-pruning-after-a-start-under-a-wrong-clock.md)
+- [Bug 1189: a tenants' view kept withdrawn rows open at earlier cuts](bug-1189-a-tenants-view-kept-withdrawn-rows-open.md)
+- [Bug 1190: a folder did not open for its `explain`](bug-1190-a-folder-did-not-open-for-its-explain.md)
+- [Bug 1191: a stored query with many `coalesce`s no longer compiled](bug-1191-a-stored-query-no-longer-compiled.md)
+- [Bug 1192: a cursor that had outlasted its revision kept a row of 0.8.0](bug-1192-a-cursor-outlasted-its-revision.md)
+- [Bug 1193: a replay through a corrected rule kept a row of 0.8.0](bug-1193-a-replay-through-a-corrected-rule.md)
+- [Bug 1194: `why` gave a value to an aggregate that had none](bug-1194-why-gave-a-value-to-a-fault.md)
+- [Bug 1195: an unescaped key beside its prefix was not counted](bug-1195-an-unescaped-key-beside-its-prefix-was-not-counted.md)
+- [Bug 1196: an empty array hid a malformed document from a negation](bug-1196-an-empty-array-hid-a-malformed-document.md)
+- [Bug 1197: an aggregate in a fallback that was not needed was worked out](bug-1197-an-unneeded-aggregate-was-worked-out.md)
+- [Bug 1200: any two kills merged diffs](bug-1200-any-two-kills-merged-diffs.md)
+- [Bug 1201: each `clear` read a few large rows](bug-1201-each-clear-read-a-few-large-rows.md)
+- [Bug 1202: a verdict voided the cuts after a late start](bug-1202-a-verdict-voided-the-cuts-after-a-late-start.md)
+- [Bug 1203: a public view grew where a fork had no lead](bug-1203-a-public-view-grew-where-a-fork-had-no-lead.md)
+- [Bug 1204: a late start loses a partial cursor](bug-1204-a-late-start-loses-a-partial-cursor.md)
+- [Bug 1210: TypeScript's fence published half a transaction](bug-1210-a-fence-published-half-a-transaction.md)
+- [Bug 1215: a leader's send buffer doubles beyond a small limit of memory](bug-1215-a-send-buffer-doubles.md)
+- [Bug 1230: questions that run side by side abort an examiner (open)](bug-1230-questions-side-by-side-abort-an-examiner.md)
+- [Bug 1231: the cursor of a replaced notice released everything before it](bug-1231-the-cursor-of-a-replaced-notice-released-everything.md)
