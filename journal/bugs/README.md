@@ -638,3 +638,4 @@ Each entry says how the bug showed, who found it, what caused it, how it was fix
 - [Bug 1215: a leader's send buffer doubles beyond a small limit of memory](bug-1215-a-send-buffer-doubles.md)
 - [Bug 1230: questions that run side by side abort an examiner (open)](bug-1230-questions-side-by-side-abort-an-examiner.md)
 - [Bug 1231: the cursor of a replaced notice released everything before it](bug-1231-the-cursor-of-a-replaced-notice-released-everything.md)
+- [The Go client sent a value's own text unchecked](go-sent-marshaled-text-unchecked.md)

@@ -23,7 +23,11 @@ q(n) :- n = count : { p(_, _) }.
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("trigger", [pytest.param(True, marks=pytest.mark.known_issue(1230, match="killed nodes")), False], ids=["trigger", "control"])
+@pytest.mark.parametrize(
+    "trigger",
+    [pytest.param(True, marks=pytest.mark.known_issue(1230, match="killed nodes")), False],
+    ids=["trigger", "control"],
+)
 def test_questions_that_run_side_by_side_kill_no_examiner(trigger):
     with limit(Cluster(FILES), "-d", 300 * 1024) as cluster:
         cluster.write("s", insert={"e": numbers(3000)})
