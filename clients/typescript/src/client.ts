@@ -168,7 +168,7 @@ export class Client {
     );
     const path = `sources/${segment(source)}/relations/${segment(relation)}?${parameters}`;
     const answer = await this.#gateways.send({ method: "GET", path, signal });
-    return this.#gateways.sightings.note((await parse(answer, true)) as SourceRows);
+    return this.#gateways.sightings.note((await parse(answer, "canonical")) as SourceRows);
   }
 
   /** Tells a source that its writer is alive, by an empty transaction. From then on it is stale if it falls silent. */

@@ -43,21 +43,27 @@ export class LongNumber {
   }
 }
 
+/**
+ * Which numbers a text has beside integers. A `meta` has them as they were written. A `json` column has them in canonical
+ * form, which gives a large integer an exponent.
+ */
+type Others = "none" | "written" | "canonical";
+
 /** Reads a document. */
-export async function parse(text: string, hasFractions = hasMeta(text)): Promise<unknown> {
-  if (text.length <= AT_ONCE) return parseAtOnce(text, hasFractions);
+export async function parse(text: string, others = othersOf(text)): Promise<unknown> {
+  if (text.length <= AT_ONCE) return parseAtOnce(text, others);
   const runs: unknown[][] = [];
   let [outline, read, paused] = ["", 0, 0];
   for (const [start, end] of findRuns(text)) {
     outline += `${text.slice(read, start)}{"${RUN}":${runs.length}}`;
-    runs.push(parseAtOnce(`[${text.slice(start, end)}]`, hasFractions) as unknown[]);
+    runs.push(parseAtOnce(`[${text.slice(start, end)}]`, others) as unknown[]);
     read = end;
     if (read - paused >= AT_ONCE) {
       await nextTask();
       paused = read;
     }
   }
-  return putBack(parseAtOnce(outline + text.slice(read), hasFractions), runs);
+  return putBack(parseAtOnce(outline + text.slice(read), others), runs);
 }
 
 /** Where each run begins and ends: some flat arrays that follow one another in an array. */
@@ -115,12 +121,12 @@ export function nextTask(): Promise<void> {
 }
 
 /** Reads a short document. */
-export function parseAtOnce(text: string, hasFractions = hasMeta(text)): unknown {
-  if (!hasFractions && !MANY_DIGITS.test(text)) return JSON.parse(text);
+export function parseAtOnce(text: string, others = othersOf(text)): unknown {
+  if (others === "none" && !MANY_DIGITS.test(text)) return JSON.parse(text);
   let isInString = false;
-  const tagged = text.replace(hasFractions ? ESCAPE_QUOTE_OR_NUMBER : ESCAPE_QUOTE_OR_LONG_INTEGER, (token) => {
+  const tagged = text.replace(others === "none" ? ESCAPE_QUOTE_OR_LONG_INTEGER : ESCAPE_QUOTE_OR_NUMBER, (token) => {
     if (token === '"') isInString = !isInString;
-    else if (!isInString && !fitsNumber(token)) return `{"${TAG}":"${token}"}`;
+    else if (!isInString && !fitsNumber(token, others)) return `{"${TAG}":"${token}"}`;
     return token;
   });
   if (tagged.length === text.length) return JSON.parse(text);
@@ -128,15 +134,16 @@ export function parseAtOnce(text: string, hasFractions = hasMeta(text)): unknown
   return JSON.parse(tagged, (_, value: Record<string, string> | null) => (value?.[TAG] ? exact(value[TAG]) : value));
 }
 
-function hasMeta(text: string): boolean {
-  return text.includes('"meta":');
+function othersOf(text: string): Others {
+  return text.includes('"meta":') ? "written" : "none";
 }
 
-/** Whether a `number` prints as the same, and it is no integer from 2^53 on, however that is spelt. */
-function fitsNumber(token: string): boolean {
+/** Whether a `number` prints as the same, and it is no integer from 2^53 on, unless that was written as a double. */
+function fitsNumber(token: string, others: Others): boolean {
   const digits = (text: string) => /[1-9](?:\d*[1-9])?/.exec(text.replace(/[eE].*|\./g, ""))?.[0];
   const number = Number(token);
-  return Math.abs(number) <= Number.MAX_SAFE_INTEGER && digits(String(number)) === digits(token);
+  const isDouble = others === "written" && /[.eE]/.test(token);
+  return (isDouble || Math.abs(number) <= Number.MAX_SAFE_INTEGER) && digits(String(number)) === digits(token);
 }
 
 /** As `JSON.stringify`, but a `LongNumber` is a number. */

@@ -4,10 +4,10 @@
 generators are in one `cat`, and `a` lacks the member. In the controls `a` has an element.
 """
 
-import os
 import subprocess
 
 import pytest
+from harness import BINARY
 
 CASES = {
     "empty": ('json_each(a, "/x") != json_each(b, "/x")', '{"x":[]}'),
@@ -23,5 +23,5 @@ def test_a_negation_sees_a_malformed_document_beside_an_empty_one(case, trigger,
     head = ".decl r(a: symbol, b: symbol) .input r .decl o(n: number) .output o\n"
     (tmp_path / "p.dl").write_text(head + f"o(1) :- r(a, b), {literal}.")
     (tmp_path / "r.facts").write_text((document if trigger else '{"x":[1]}') + '\t{"x":[2\n')
-    subprocess.run([os.environ["CUTWATER_BINARY"], "eval", "p.dl"], cwd=tmp_path, capture_output=True, check=True)
+    subprocess.run([BINARY, "eval", "p.dl"], cwd=tmp_path, capture_output=True, check=True)
     assert (tmp_path / "o.csv").read_text() == "", "a row is derived from a malformed document"

@@ -23,7 +23,7 @@ import httpx
 from .documents import LatestWrite, Position, Positions, SourceRows
 from .errors import Error, InDoubt, Refused, Unavailable
 from .gateways import Doubt, Gateways, segment
-from .parsing import dumps, parse
+from .parsing import canonical_number, dumps, parse
 
 Rows = Mapping[str, Collection[Sequence[Any]]]
 """Rows by the name of their relation. A `json` column takes whatever `json.dumps` does, and a `Decimal`."""
@@ -334,7 +334,7 @@ def latest_write(
 
 def source_rows(gateways: Gateways, source: str, relation: str, where: Mapping[str, str | int]) -> SourceRows:
     path = f"sources/{segment(source)}/relations/{segment(relation)}"
-    document = parse(gateways.send("GET", path, params=dict(where)).text)
+    document = parse(gateways.send("GET", path, params=dict(where)).text, canonical_number)
     columns = tuple(column["name"] for column in document["columns"])
     return SourceRows(columns, [tuple(row) for row in document["rows"]], _read_position(gateways, document))
 

@@ -7,7 +7,9 @@ read a few at a time, and then what is around them.
 import json
 import re
 import secrets
+from collections.abc import Callable
 from decimal import Context, Decimal
+from math import inf
 from typing import Any
 
 AT_ONCE = 1 << 18
@@ -28,19 +30,24 @@ _QUIET = Context(traps=[])
 
 
 def _number(text: str) -> float | int | Decimal:
-    """A `float` if that is written as the same number again and changes no integer, or else an `int` or a `Decimal`."""
+    """A `float` if that is written as the same number again, or else an `int` or a `Decimal`."""
     rounded, exact = float(text), Decimal(text, _QUIET)
-    if exact.is_nan():
+    if exact.is_nan() or Decimal(repr(rounded)) == exact:
         return rounded
-    is_written_alike = Decimal(repr(rounded)) == exact
-    if exact.adjusted() < _INT_DIGITS and exact == exact.to_integral_value():
-        return rounded if is_written_alike and rounded == int(exact) else int(exact)
-    return rounded if is_written_alike else exact
+    return int(exact) if exact.adjusted() < _INT_DIGITS and exact == exact.to_integral_value() else exact
 
 
-def parse_at_once(text: str | bytes | bytearray) -> Any:
+def canonical_number(text: str) -> float | int | Decimal:
+    """A number of a `json` column. Canonical form gives a large integer an exponent, but no `float` may change it."""
+    number = _number(text)
+    if isinstance(number, float) and 2**53 < abs(number) < inf and number != (exact := Decimal(text)):
+        return int(exact)
+    return number
+
+
+def parse_at_once(text: str | bytes | bytearray, number: Callable[[str], object] = _number) -> Any:
     """Reads a short document."""
-    return json.loads(text, parse_float=_number)
+    return json.loads(text, parse_float=number)
 
 
 def dumps(document: object) -> bytes:
@@ -54,16 +61,16 @@ def dumps(document: object) -> bytes:
     return _DECIMAL.sub(r"\1", json.dumps(document, ensure_ascii=False, separators=(",", ":"), default=tag)).encode()
 
 
-def parse(text: str) -> Any:
+def parse(text: str, number: Callable[[str], object] = _number) -> Any:
     """Reads a document."""
     if len(text) <= AT_ONCE:
-        return parse_at_once(text)
+        return parse_at_once(text, number)
     runs: list[list[Any]] = []
 
     def set_aside(found: re.Match[str]) -> str:
         if found[0].startswith('"'):
             return found[0]
-        runs.append(parse_at_once(f"[{found[0]}]"))
+        runs.append(parse_at_once(f"[{found[0]}]", number))
         return f'{{"{_RUN}":{len(runs) - 1}}}'
 
     def put_back(value: Any) -> Any:
@@ -77,7 +84,7 @@ def parse(text: str) -> Any:
         return whole
 
     try:
-        return put_back(parse_at_once(_STRING_OR_RUN.sub(set_aside, text)))
+        return put_back(parse_at_once(_STRING_OR_RUN.sub(set_aside, text), number))
     finally:
         # `put_back` refers to itself, and would keep the rows until cycles are next collected.
         runs.clear()
