@@ -500,6 +500,7 @@ Each entry says how the bug showed, who found it, what caused it, how it was fix
 - [Bug 940: the console called a held cluster healthy](bug-940-the-console-called-a-held-cluster-healthy.md)
 - [Bug 930: the Rust client took a refusal that was cut off for a proxy's](bug-930-a-refusal-that-was-cut-off.md)
 - [Bug 910: a fork serves cuts that a verdict then voids](bug-910-a-fork-serves-cuts-that-a-verdict-voids.md)
+- [The Go client sent a value's own text unchecked](go-sent-marshaled-text-unchecked.md)
 - [Bug 1001: a forgotten producer passed for a new one](bug-1001-a-forgotten-producer-passed-for-a-new-one.md)
 - [Bug 1002: half a transaction in a partial subscription](bug-1002-half-a-transaction-in-a-partial-subscription.md)
 - [Bug 1003: a webhook got half a cut unasked](bug-1003-a-webhook-got-half-a-cut-unasked.md)
@@ -638,4 +639,4 @@ Each entry says how the bug showed, who found it, what caused it, how it was fix
 - [Bug 1215: a leader's send buffer doubles beyond a small limit of memory](bug-1215-a-send-buffer-doubles.md)
 - [Bug 1230: questions that run side by side abort an examiner (open)](bug-1230-questions-side-by-side-abort-an-examiner.md)
 - [Bug 1231: the cursor of a replaced notice released everything before it](bug-1231-the-cursor-of-a-replaced-notice-released-everything.md)
-- [The Go client sent a value's own text unchecked](go-sent-marshaled-text-unchecked.md)
+- [Bug 1232: a partial replay took another reader's merged diff](bug-1232-a-partial-replay-took-another-readers-merged-diff.md)

@@ -383,3 +383,42 @@ fn a_span_that_waited_for_an_added_query_is_replayed_alike_once_that_has_failed(
     });
     assert!(readers.replays_agree().iter().any(|event| event.added.contains("frail")));
 }
+
+/// Bug 1232.
+#[test]
+fn a_partial_replay_keeps_its_diffs_though_another_reader_has_released_their_sum() {
+    let (cluster, rng) = (&start(0, 600 * SECOND), &mut Rng::with_seed(0));
+    let [partial, strict] = &[true, false].map(|partial_ok| {
+        let (originals, replays) = Default::default();
+        Readers { cluster, partial_ok, originals, replays }
+    });
+    let has_had = async |readers: &Readers<'_>, is_wanted: fn(&Event) -> bool| {
+        while !readers.originals.borrow().iter().flatten().any(|(_, event)| is_wanted(event)) {
+            cluster.sleep(SECOND / 10).await;
+        }
+    };
+    cluster.block_on(async {
+        fail_on_timeout(cluster, "the story does not end");
+        register(cluster, rng, "sound", BODIES[0]).await;
+        let (reply, _) = retry(cluster, rng, Request::Subscriptions(Question::Version(name()))).await;
+        let Reply::Version(version) = reply else { panic!("{reply:?} is no version") };
+        let define = Action::Define { queries: Some(vec!["sound".into()]), hold_above: Some(2), version };
+        retry(cluster, rng, Request::ChangeSubscription(name(), define)).await;
+        let following = join_all([partial, strict].map(|readers| task(readers.follow(rng.fork()))));
+        let story = async {
+            has_had(partial, |_| true).await;
+            has_had(strict, |_| true).await;
+            write(cluster, rng, Sign::Insert, "bob", WAITS).await;
+            has_had(partial, |event| !event.behind.is_empty()).await;
+            for b in ["2", "3", "4"] {
+                write(cluster, rng, Sign::Insert, "ada", ["2", b]).await;
+                cluster.sleep(SECOND).await;
+            }
+            write(cluster, rng, Sign::Delete, "bob", WAITS).await;
+            has_had(strict, |event| event.rows.len() == 3).await;
+            join_all(Vec::from_iter((0..20).map(|_| task(partial.replay(rng.fork(), 3 * SECOND))))).await;
+        };
+        alongside(story, following).await;
+    });
+    assert!(partial.replays_agree().iter().any(|event| event.rows.len() == 1));
+}

@@ -78,7 +78,12 @@ impl Watch {
         let is_merged = |cut| {
             span.released.iter().filter_map(|it| it.merged()).any(|diff| diff.through == cut && diff.after < first)
         };
-        let exact = released.filter(|&cut| cut < first || is_at_quota || is_merged(cut));
+        let is_merged = released.is_some_and(is_merged);
+        if is_merged && self.partial.is_some() && reached < first {
+            return Poll::Pending;
+        }
+        let is_merged = is_merged && !self.goes_on_alone(first, tenants);
+        let exact = released.filter(|&cut| cut < first || is_at_quota || is_merged);
 
         // What the history happens to have must not decide whether a cursor has expired.
         let is_trimmed = any(&|query| cursor < query.trimmed);

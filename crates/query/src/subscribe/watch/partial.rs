@@ -66,6 +66,12 @@ impl Watch {
         self.partial.as_ref()?.behind.0.values().min().copied()
     }
 
+    /// Whether it is partial, and other readers have no event at a cut. A diff that is merged over that cut is theirs alone.
+    pub(super) fn goes_on_alone(&self, cut: Cut, tenants: &Tenants) -> bool {
+        self.partial.is_some()
+            && tenants.foremost(self.tenant, &self.queries).suspensions.gaps_of(&self.queries).contains(cut)
+    }
+
     /// Whether its gateway would give progress the wrong cursor.
     pub(super) fn has_untold(&self) -> bool {
         self.partial.as_ref().is_some_and(|partial| partial.untold.is_some())

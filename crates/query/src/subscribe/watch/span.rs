@@ -128,6 +128,7 @@ impl Watch {
         let is_next = |diff: &CutRange| (self.cut..cut).contains(&diff.after) && cut < diff.through;
         let is_served = |cut| until.is_none_or(|until| cut < until) && !self.gaps(tenants).contains(cut);
         let merged = released.iter().filter_map(|released| released.merged()).filter(is_next);
+        let merged = merged.filter(|_| !self.goes_on_alone(cut, tenants));
         merged.filter(|diff| is_served(diff.after) && is_served(diff.through)).max_by_key(|diff| diff.through)
     }
 
