@@ -30,7 +30,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use cutwater_runtime::{Incarnation, Instant, NodeId};
 use cutwater_topology::{
-    Balancer, Catalog, Cut, Family, Host, Layout, Member, Node, NodeKind, Placed, PlacementError, Shard,
+    Balancer, Catalog, Cut, Duty, Family, Host, Layout, Member, Node, NodeKind, Placed, PlacementError, Shard,
 };
 
 use self::logs::LogMover;
@@ -214,8 +214,8 @@ impl<'a> Plan<'a> {
                     let Node { host, kind, incarnation, .. } = layout.node(id);
                     // A worker is placed for its memory, which the balance does not weigh.
                     let movable = all_serve && workers.len() == 1 && catalog.is_in_use(kind);
-                    let cost = weigh(kind, cost(id));
-                    placed.push(Placed { host: *indexes.get(host)?, cost, family: Some(family), copy, movable });
+                    let (cost, duty) = (weigh(kind, cost(id)), Duty::of(kind));
+                    placed.push(Placed { host: *indexes.get(host)?, cost, family: Some(family), copy, duty, movable });
                     nodes.push(id);
                     let is_behind =
                         |seen: super::hosts::Seen| seen.lag.is_none() || seen.lacks_tenants || hosts.is_trailing(id);
@@ -434,12 +434,12 @@ impl<'a> Plan<'a> {
     }
 
     /// Finds a host for a new node. It would rather be on one that is slow, as any is just after its start, than beside a sibling.
-    fn place(&mut self, cost: u64, family: Option<usize>, copy: usize) -> Option<usize> {
+    fn place(&mut self, kind: &NodeKind, family: Option<usize>, copy: usize) -> Option<usize> {
         let can_start = |host: usize| {
             let Member { host, is_draining, .. } = &self.layout.hosts[host];
             !is_draining && !self.catalog.is_joining(&host.name) && self.hosts.can_start_nodes(self.now, &host.name)
         };
-        let node = Placed { host: 0, cost, family, copy, movable: false };
+        let node = Placed { host: 0, cost: weigh(kind, 0), family, copy, duty: Duty::of(kind), movable: false };
         self.balancer.add(node, can_start, |host| self.is_open[host])
     }
 
@@ -447,14 +447,16 @@ impl<'a> Plan<'a> {
     fn place_evaluators(&mut self, shards: u32) -> Option<Vec<Vec<usize>>> {
         let replicas = self.layout.evaluators(Shard::Operator).len();
         // There are no more families than nodes.
-        let families = (self.layout.nodes.len()..).take(shards as usize);
-        families
-            .map(|family| (0..replicas).map(|copy| self.place(EVALUATOR_COST, Some(family), copy)).collect())
-            .collect()
+        let first_family = self.layout.nodes.len();
+        let place = |(index, family)| {
+            let shard = Shard::Tenants { index, of: shards };
+            (0..replicas).map(|copy| self.place(&NodeKind::Query { shard, copy }, Some(family), copy)).collect()
+        };
+        (0..shards).zip(first_family..).map(place).collect()
     }
 }
 
-/// What a node of some measured cost counts for. A server counts double, as in a first layout: it cannot catch up in batches.
+/// What a node of some measured cost counts for. A server counts double: it cannot catch up in batches.
 fn weigh(kind: &NodeKind, cost: u64) -> u64 {
     match kind {
         NodeKind::Log { .. } | NodeKind::Gateway => (2 * cost).max(SERVER_COST),
@@ -561,7 +563,14 @@ mod tests {
             }
             let (catalog, hosts) = (Catalog::first(Arc::new(network), Arc::new(layout)), Hosts::new(FRESH));
             let mut plan = Plan::new(Instant::START, &catalog, &hosts, &machines, &families, |_| 0).unwrap();
-            let busy = |index| Placed { host: index % used, cost: 200, family: None, copy: 0, movable: true };
+            let busy = |index| Placed {
+                host: index % used,
+                cost: 200,
+                family: None,
+                copy: 0,
+                duty: Duty::Other,
+                movable: true,
+            };
             plan.balancer = Balancer::new(&machines, (0..plan.nodes.len()).map(busy).collect());
             plan.is_open.fill(true);
             plan.balance(is_short_of_cpu);

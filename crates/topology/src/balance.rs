@@ -4,12 +4,12 @@
 //! Graham's list scheduling with anti-affinity. A running cluster is improved by local search, one move at a time, as
 //! a node that moves has to rebuild its state.
 //!
-//! A move for balance never brings siblings closer. It leaves its destination well below what its origin was, so moves
+//! A move for balance never brings siblings closer, nor a shard to more [rivals](crate::Duty). It leaves its destination well below what its origin was, so moves
 //! come to an end, and noise in the costs undoes none.
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use crate::{Host, placement::MAX_HOSTS_COUNTED};
+use crate::{Duty, Host, duty::Rivalry, placement::MAX_HOSTS_COUNTED};
 
 /// What is added to every node's cost, for its memory and its links. So idle nodes are spread by their number.
 const BASE_COST: u64 = 5;
@@ -31,6 +31,8 @@ pub struct Placed {
     pub family: Option<usize>,
     /// Which of those it is. The workers of one copy have the same.
     pub copy: usize,
+    /// What it does in a storm.
+    pub duty: Duty,
     /// Whether [`Balancer::next_move`] may choose it.
     pub movable: bool,
 }
@@ -83,7 +85,7 @@ impl<'a> Balancer<'a> {
             let siblings = self.siblings(node);
             let crowding = Some(self.loads.crowding(&siblings, node.host)).filter(|&crowding| crowding > (0, 0))?;
             let is_better = |host| allowed(host) && self.loads.crowding(&siblings, host) < crowding;
-            Some((index, self.loads.best(&siblings, is_better)?))
+            Some((index, self.loads.best_among_rivals(&siblings, &self.rivalry(node), is_better)?))
         })?;
         self.relocate(node, host);
         Some((node, host))
@@ -122,8 +124,10 @@ impl<'a> Balancer<'a> {
         candidates.sort_by_key(|(_, node)| Reverse((load(node.host), node.cost)));
         let (node, host) = candidates.into_iter().find_map(|(index, node)| {
             let siblings = self.siblings(node);
-            let crowding = self.loads.crowding(&siblings, node.host);
-            let suits = |host| is_gain(node, load(host)) && self.loads.crowding(&siblings, host) <= crowding;
+            let (crowding, rivalry) = (self.loads.crowding(&siblings, node.host), self.rivalry(node));
+            let is_as_apart =
+                |host| self.loads.crowding(&siblings, host) <= crowding && rivalry.on(host) <= rivalry.on(node.host);
+            let suits = |host| is_gain(node, load(host)) && is_as_apart(host);
             let is_near = |host: usize| is_thin && self.loads.hosts[host].zone == self.loads.hosts[node.host].zone;
             let near = self.loads.best(&siblings, |host| is_near(host) && allowed(host) && suits(host));
             Some((index, near.or_else(|| self.loads.best(&siblings, |host| allowed(host) && suits(host)))?))
@@ -135,7 +139,7 @@ impl<'a> Balancer<'a> {
     fn best(&self, node: &Placed, allowed: impl Fn(usize) -> bool) -> Option<usize> {
         let own = Vec::from_iter(self.family(node).filter(|other| other.copy == node.copy).map(|other| other.host));
         match own.len() {
-            0 | 1 => self.loads.best(&self.siblings(node), allowed),
+            0 | 1 => self.loads.best_among_rivals(&self.siblings(node), &self.rivalry(node), allowed),
             _ => self.loads.best_for_worker(&own, &self.siblings(node), allowed),
         }
     }
@@ -143,6 +147,11 @@ impl<'a> Balancer<'a> {
     /// The hosts of a node's other copies.
     fn siblings(&self, node: &Placed) -> Vec<usize> {
         self.family(node).filter(|other| other.copy != node.copy).map(|sibling| sibling.host).collect()
+    }
+
+    fn rivalry(&self, node: &Placed) -> Rivalry {
+        let others = self.nodes.iter().filter(|other| other.family != node.family);
+        node.duty.rivalry(others.map(|other| (other.duty, other.host)))
     }
 
     fn family(&self, &Placed { family, .. }: &Placed) -> impl Iterator<Item = &Placed> {
@@ -174,8 +183,18 @@ impl<'a> HostLoads<'a> {
 
     /// The host for a node, given those of its siblings.
     pub(crate) fn best(&self, siblings: &[usize], allowed: impl Fn(usize) -> bool) -> Option<usize> {
+        self.best_among_rivals(siblings, &Rivalry::default(), allowed)
+    }
+
+    /// The same for a node that has rivals. They count for less than siblings do, and for more than any load.
+    pub(crate) fn best_among_rivals(
+        &self,
+        siblings: &[usize],
+        rivalry: &Rivalry,
+        allowed: impl Fn(usize) -> bool,
+    ) -> Option<usize> {
         let hosts = (0..self.hosts.len()).filter(|&host| allowed(host));
-        hosts.min_by_key(|&host| (self.crowding(siblings, host), self.loads[host]))
+        hosts.min_by_key(|&host| (self.crowding(siblings, host), rivalry.on(host), self.loads[host]))
     }
 
     /// The zone for nodes that need so many hosts: that without siblings whose least loaded hosts have the least to do.
@@ -232,8 +251,9 @@ mod tests {
 
     /// Two copies of each program, on hosts 0 and 1.
     fn pairs(costs: impl IntoIterator<Item = u64>) -> Vec<Placed> {
-        let copies =
-            |(family, cost)| [0, 1].map(|host| Placed { host, cost, family: Some(family), copy: host, movable: true });
+        let copies = |(family, cost)| {
+            [0, 1].map(|host| Placed { host, cost, family: Some(family), copy: host, duty: Duty::Other, movable: true })
+        };
         costs.into_iter().enumerate().flat_map(copies).collect()
     }
 
@@ -267,10 +287,45 @@ mod tests {
     #[test]
     fn among_many_hosts_only_a_busy_one_is_relieved() {
         let hosts = hosts(&Vec::from_iter((0..100).map(|host| format!("h{host}"))).join(" "));
-        let node = |index: usize, cost| Placed { host: index % 60, cost, family: None, copy: 0, movable: true };
+        let node = |index: usize, cost| Placed {
+            host: index % 60,
+            cost,
+            family: None,
+            copy: 0,
+            duty: Duty::Other,
+            movable: true,
+        };
         let nodes = |busiest| Vec::from_iter((0..600).map(|it| node(it, if it % 60 == 0 { busiest } else { 10 })));
         assert_eq!(moves(&mut Balancer::new(&hosts, nodes(10))), 0);
         assert_eq!(moves(&mut Balancer::new(&hosts, nodes(95))), 6);
+    }
+
+    #[test]
+    fn a_shard_keeps_away_from_other_shards_and_from_servers_though_their_hosts_have_the_least_to_do() {
+        let hosts = hosts("a b c d e");
+        let shard = Duty::Shard { of: 2, copy: 0 };
+        let nodes = [
+            (0, shard, 50),
+            (0, Duty::Other, 900),
+            (1, shard, 50),
+            (2, Duty::Log, 10),
+            (3, Duty::Gateway, 20),
+            (4, Duty::Other, 800),
+        ];
+        let node = |(family, (host, duty, cost))| Placed {
+            host,
+            cost,
+            family: Some(family),
+            copy: 0,
+            duty,
+            movable: family == 0,
+        };
+        let balancer = || Balancer::new(&hosts, nodes.into_iter().enumerate().map(node).collect());
+        assert_eq!(balancer().next_move(|_| true), None);
+        assert_eq!(balancer().destination(0, |_| true), Some(4));
+        assert_eq!(balancer().destination(0, |host| host != 4), Some(2));
+        let later = node((9, (0, Duty::Shard { of: 3, copy: 0 }, 50)));
+        assert_eq!(balancer().add(later, |_| true, |_| true), Some(1));
     }
 
     #[test]
@@ -304,7 +359,14 @@ mod tests {
     #[test]
     fn among_many_hosts_a_node_leaves_its_zone_only_if_it_must() {
         let hosts = hosts(&Vec::from_iter((0..100).map(|host| format!("h{host}@{}", host % 3))).join(" "));
-        let node = |host| Placed { host, cost: if host == 1 { 95 } else { 10 }, family: None, copy: 0, movable: true };
+        let node = |host| Placed {
+            host,
+            cost: if host == 1 { 95 } else { 10 },
+            family: None,
+            copy: 0,
+            duty: Duty::Other,
+            movable: true,
+        };
         let mut balancer = Balancer::new(&hosts, (0..600).map(|it| node(it % 60)).collect());
         assert_eq!(balancer.next_move(|_| true), Some((1, 61)));
         assert_eq!(balancer.next_move(|host| host % 3 != 1), Some((61, 60)));

@@ -12,6 +12,7 @@ mod cut;
 mod defaults;
 mod definition;
 mod difference;
+mod duty;
 mod errors;
 mod explained;
 mod failures;
@@ -42,6 +43,7 @@ pub use catalog::{
 };
 pub use cut::{Cut, Epoch, Position};
 pub use definition::{Definition, LoadError};
+pub use duty::Duty;
 pub use errors::suggest;
 pub use explained::Upstream;
 pub use failures::{Outage, Untried};

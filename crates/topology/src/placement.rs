@@ -3,7 +3,7 @@
 //! This is greedy list scheduling (Graham's LPT rule) with anti-affinity.
 //! Nodes are placed one at a time, the heaviest first, each on the host that has the least to do among those that keep
 //! it apart from its siblings: first on other hosts, then in other zones. Small programs that read one another are
-//! placed as one, and those of a connected part of the graph in one zone; see `colocation`.
+//! placed as one, and those of a connected part of the graph in one zone; see `colocation`. Evaluators also avoid their rivals; see `duty`.
 //!
 //! Log servers come first, in the order of placing and of numbering. So where a log lives depends only on the sources,
 //! the hosts and the number of log servers, and every other choice can change without parting a log from its data.
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Layout, Member, Network, Node, NodeKind, Program, ProgramId, Publisher, Shard, SourceId, balance::HostLoads,
-    colocation, colocation::IDLE_WEIGHT,
+    colocation, colocation::IDLE_WEIGHT, duty::Duty,
 };
 
 /// A log has this many replicas.
@@ -33,6 +33,8 @@ const SMALL: usize = 200;
 const HOSTS_PER_LOG_SET: usize = 15;
 const HOSTS_PER_SHARD: usize = 8;
 const HOSTS_PER_GATEWAY: usize = 5;
+/// Unless the network is tiny, each host without a server gets a shard, up to so many. Each costs every view's publisher a packet a cut.
+const MAX_SHARDS_FOR_STORMS: usize = 8;
 /// Further hosts stay free until nodes are measured to need them. Every shard has a link to every gateway and to every program
 /// behind a view, and programs on different hosts send each other packets, so a thinner spread makes every diff slower.
 pub(crate) const MAX_HOSTS_COUNTED: usize = 48;
@@ -44,11 +46,11 @@ const CORES_PER_GATEWAY: usize = 16;
 const CLIENTS_PER_CORE: usize = 2000;
 /// However few files a gateway may open, it has this many cores.
 const MIN_CORES_PER_GATEWAY: usize = 4;
-/// What a log server or a gateway weighs, where a program weighs 1 for each stream that it reads. That is twice their
-/// share of the CPU: programs that lack it take their cuts in batches, but publishers that must wait fall ever further behind.
-pub(crate) const SERVER_WEIGHT: usize = 800;
-/// What a copy of a shard's evaluator weighs.
-pub(crate) const EVALUATOR_WEIGHT: usize = 200;
+/// What a log server, a gateway and a copy of a shard's evaluator weigh, where a program weighs 1 for each stream that it reads.
+/// That is less than their share of the CPU, as a storm needs the cores that they leave. See journal/placing-for-storms.md.
+pub(crate) const LOG_WEIGHT: usize = 300;
+pub(crate) const GATEWAY_WEIGHT: usize = 150;
+pub(crate) const EVALUATOR_WEIGHT: usize = 100;
 /// The most that a colocated group of programs may weigh. Larger ones would save few more packets, and leave a storm few cores.
 const MAX_GROUP_WEIGHT: usize = 96;
 /// A node is waited for this many round trips longer: an election takes two, and so does the first message on a new link.
@@ -163,9 +165,9 @@ impl Layout {
         let counts = Counts::choose(network, placement)?;
         let mut placer = Placer::new(&placement.hosts);
         placer.place_logs(network.sources.len(), counts.log_sets);
-        placer.spread((0..counts.gateways).map(|index| (format!("gateway-{index}"), NodeKind::Gateway)), SERVER_WEIGHT);
-        placer.place_evaluators(counts.shards as u32, placement.replicas);
-        placer.place_programs(&Vec::from_iter(network.programs.values().cloned()), placement);
+        placer
+            .spread((0..counts.gateways).map(|index| (format!("gateway-{index}"), NodeKind::Gateway)), GATEWAY_WEIGHT);
+        placer.place_copies(counts.shards as u32, &Vec::from_iter(network.programs.values().cloned()), placement);
         let examiners = 0..placement.replicas.min(placement.hosts.len());
         placer.spread(examiners.map(|index| (format!("examiner-{index}"), NodeKind::Examiner)), IDLE_WEIGHT);
         let slack = placement.round_trip.saturating_mul(SLACK_ROUND_TRIPS);
@@ -203,17 +205,19 @@ impl Counts {
             (..=SMALL, _) => Counts { log_sets: 1, shards: 2, gateways: 2 },
             _ => Counts { log_sets: 1, shards: 3, gateways: 2 },
         };
-        let shards = placement.shards.unwrap_or(shards.max(hosts / HOSTS_PER_SHARD));
         let gateways =
             placement.gateways.unwrap_or(gateways.max(hosts.min(3)).max(zones).max(hosts / HOSTS_PER_GATEWAY));
-        let needed = [(hosts, "host"), (placement.replicas, "replica"), (shards, "shard"), (gateways, "gateway")];
-        if let Some((_, what)) = needed.into_iter().find(|&(count, _)| count == 0) {
-            return Err(PlacementError::NoneOf(what));
-        }
         // Once sources need several sets, the built-in logs get one more, so that cuts never wait behind writes.
         let source_sets =
             sources.div_ceil(SOURCES_PER_LOG_SET).max(hosts / HOSTS_PER_LOG_SET).max(log_sets).min(sources);
         let servers = placement.log_servers.unwrap_or(LOG_REPLICAS * if source_sets > 1 { source_sets + 1 } else { 1 });
+        let is_tiny = sources + network.programs.len() <= TINY;
+        let for_storms = if is_tiny { 0 } else { hosts.saturating_sub(servers + gateways).min(MAX_SHARDS_FOR_STORMS) };
+        let shards = placement.shards.unwrap_or(shards.max(hosts / HOSTS_PER_SHARD).max(for_storms));
+        let needed = [(hosts, "host"), (placement.replicas, "replica"), (shards, "shard"), (gateways, "gateway")];
+        if let Some((_, what)) = needed.into_iter().find(|&(count, _)| count == 0) {
+            return Err(PlacementError::NoneOf(what));
+        }
         let most = LOG_REPLICAS * (sources + 1);
         if !servers.is_multiple_of(LOG_REPLICAS) || !(1..=most).contains(&servers) {
             return Err(PlacementError::LogServers(most));
@@ -256,50 +260,67 @@ impl Placer<'_> {
         for (set, logs) in logs.into_iter().enumerate() {
             let server =
                 |replica| (format!("log-{}", set * LOG_REPLICAS + replica), NodeKind::Log { logs: logs.clone() });
-            self.spread((0..LOG_REPLICAS).map(server), SERVER_WEIGHT);
+            self.spread((0..LOG_REPLICAS).map(server), LOG_WEIGHT);
         }
     }
 
-    fn place_evaluators(&mut self, shards: u32, replicas: usize) {
-        let tenants =
-            (0..shards).map(|index| (index.to_string(), Shard::Tenants { index, of: shards }, EVALUATOR_WEIGHT));
-        for (name, shard, weight) in tenants.chain([("operator".to_owned(), Shard::Operator, IDLE_WEIGHT)]) {
-            self.spread(
-                (0..replicas).map(|copy| (format!("query-{name}-{copy}"), NodeKind::Query { shard, copy })),
-                weight,
-            );
+    /// Standbys rest in a storm, so the first copies are spread before any standby counts.
+    fn place_copies(&mut self, shards: u32, programs: &[Program], placement: &Placement) {
+        let shards =
+            Vec::from_iter((0..shards).map(|index| Shard::Tenants { index, of: shards }).chain([Shard::Operator]));
+        let (mut evaluators, mut copies) = (vec![Vec::new(); shards.len()], vec![Vec::new(); programs.len()]);
+        for copy in 0..placement.replicas {
+            self.place_evaluators(&shards, &mut evaluators, copy);
+            self.place_programs(programs, &mut copies, copy, placement);
         }
-    }
-
-    /// Where hosts enough are counted, no two programs' first copies share one.
-    fn place_programs(&mut self, programs: &[Program], &Placement { replicas, spread, .. }: &Placement) {
-        let hosts = self.hosts;
-        let counted = if spread { hosts.len() } else { hosts.len().min(MAX_HOSTS_COUNTED) };
-        let host_each = counted >= programs.len();
-        let share = programs.iter().map(colocation::weight).sum::<usize>() * replicas / counted;
-        let parts = colocation::parts(programs, if host_each { 0 } else { share.min(MAX_GROUP_WEIGHT) });
-        let mut taken = vec![false; hosts.len()];
-        let mut copies = vec![Vec::new(); programs.len()];
-        for copy in 0..replicas {
-            let alone = copy == 0 && host_each;
-            let mut zones = Vec::new();
-            for groups in &parts {
-                let weight = groups.iter().map(|group| group.weight).sum::<usize>();
-                let needed = if alone { groups.len() } else { weight.div_ceil(share.max(1)).min(groups.len()) };
-                let siblings = Vec::from_iter(groups.iter().flat_map(|group| copies[group.programs[0]].clone()));
-                let zone = self.loads.best_zone(&siblings, needed, &zones, |host| !(alone && taken[host]));
-                zones.extend(zone);
-                for group in groups {
-                    let suits = |host: usize| !(alone && taken[host]) && zone.is_none_or(|it| hosts[host].zone == *it);
-                    let host = self.choose(&copies[group.programs[0]], group.weight, suits);
-                    taken[host] = true;
-                    group.programs.iter().for_each(|&program| copies[program].push(host));
-                }
-            }
+        for (shard, hosts) in shards.into_iter().zip(evaluators) {
+            let name = match shard {
+                Shard::Tenants { index, .. } => index.to_string(),
+                Shard::Operator => "operator".to_owned(),
+            };
+            let node = |(copy, host)| (format!("query-{name}-{copy}"), NodeKind::Query { shard, copy }, host);
+            self.nodes.extend(hosts.into_iter().enumerate().map(node));
         }
         for (id, (program, hosts)) in programs.iter().zip(copies).enumerate() {
             let hosts = self.place_workers(program, hosts, |_| true);
             self.add_program(ProgramId(id), program, hosts);
+        }
+    }
+
+    /// Finds a host for one more copy of each shard.
+    fn place_evaluators(&mut self, shards: &[Shard], copies: &mut [Vec<usize>], copy: usize) {
+        let mut duties = Vec::from_iter(self.nodes.iter().map(|(_, kind, host)| (Duty::of(kind), *host)));
+        for (&shard, siblings) in shards.iter().zip(copies) {
+            let duty = Duty::of(&NodeKind::Query { shard, copy });
+            let rivalry = duty.rivalry(duties.iter().copied());
+            let host = self.loads.best_among_rivals(siblings, &rivalry, |_| true).expect("a host");
+            self.loads.add(host, if shard == Shard::Operator { IDLE_WEIGHT } else { EVALUATOR_WEIGHT } as u64);
+            duties.push((duty, host));
+            siblings.push(host);
+        }
+    }
+
+    /// Finds a host for one more copy of each program. Where hosts enough are counted, no two programs' first copies share one.
+    fn place_programs(&mut self, programs: &[Program], copies: &mut [Vec<usize>], copy: usize, placement: &Placement) {
+        let hosts = self.hosts;
+        let counted = if placement.spread { hosts.len() } else { hosts.len().min(MAX_HOSTS_COUNTED) };
+        let host_each = counted >= programs.len();
+        let share = programs.iter().map(colocation::weight).sum::<usize>() / counted;
+        let parts = colocation::parts(programs, if host_each { 0 } else { share.min(MAX_GROUP_WEIGHT) });
+        let (mut taken, mut zones) = (vec![false; hosts.len()], Vec::new());
+        let alone = copy == 0 && host_each;
+        for groups in &parts {
+            let weight = groups.iter().map(|group| group.weight).sum::<usize>();
+            let needed = if alone { groups.len() } else { weight.div_ceil(share.max(1)).min(groups.len()) };
+            let siblings = Vec::from_iter(groups.iter().flat_map(|group| copies[group.programs[0]].clone()));
+            let zone = self.loads.best_zone(&siblings, needed, &zones, |host| !(alone && taken[host]));
+            zones.extend(zone);
+            for group in groups {
+                let suits = |host: usize| !(alone && taken[host]) && zone.is_none_or(|it| hosts[host].zone == *it);
+                let host = self.choose(&copies[group.programs[0]], group.weight, suits);
+                taken[host] = true;
+                group.programs.iter().for_each(|&program| copies[program].push(host));
+            }
         }
     }
 

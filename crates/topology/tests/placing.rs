@@ -49,9 +49,12 @@ fn servers_grow_with_the_network_and_with_the_hosts() {
     assert_eq!(sizes(60, Placement::default()), (3, 3, 2));
     assert_eq!(sizes(100, Placement::default()), (9, 3, 2));
     assert_eq!(sizes(1, on(3, 1)), (3, 1, 3));
-    assert_eq!(sizes(60, on(30, 3)), (9, 3, 6));
-    assert_eq!(sizes(60, on(100, 3)), (12, 6, 9));
-    assert_eq!(sizes(60, on(1000, 3)), (12, 6, 9));
+    assert_eq!(sizes(1, on(12, 3)), (3, 1, 3));
+    assert_eq!(sizes(60, on(6, 3)), (3, 3, 3));
+    assert_eq!(sizes(60, on(12, 3)), (3, 6, 3));
+    assert_eq!(sizes(60, on(30, 3)), (9, 8, 6));
+    assert_eq!(sizes(60, on(100, 3)), (12, 8, 9));
+    assert_eq!(sizes(60, on(1000, 3)), (12, 8, 9));
     let chosen = Placement { log_servers: Some(6), shards: Some(5), gateways: Some(1), ..Placement::default() };
     assert_eq!(sizes(9, chosen), (6, 5, 1));
 }
@@ -138,11 +141,20 @@ fn programs_with_a_large_fan_in_keep_away_from_one_another_and_from_servers() {
 }
 
 #[test]
-fn on_a_dozen_hosts_hundreds_of_programs_leave_log_servers_and_gateways_to_themselves() {
+fn on_a_dozen_hosts_each_shard_has_a_host_without_a_server_and_first_copies_share_all_but_the_logs() {
     let layout = Layout::plan(&network(60), &on(12, 3)).unwrap();
-    for server in layout.nodes.values().filter(|node| matches!(node.kind, NodeKind::Log { .. } | NodeKind::Gateway)) {
-        assert_eq!(layout.nodes.values().filter(|node| node.host == server.host).count(), 1, "{}", server.name);
+    let mut programs = Vec::new();
+    for member in &layout.hosts {
+        let count =
+            |wanted: fn(&NodeKind) -> bool| layout.nodes_on(&member.host.name).filter(|it| wanted(&it.1.kind)).count();
+        let logs = count(|kind| matches!(kind, NodeKind::Log { .. }));
+        let shards = count(|kind| matches!(kind, NodeKind::Query { shard: Shard::Tenants { .. }, copy: 0 }));
+        assert_eq!(logs + shards + count(|kind| *kind == NodeKind::Gateway), 1, "{}", member.host);
+        let first_copies = count(|kind| matches!(kind, NodeKind::Program { copy: 0, .. }));
+        assert_eq!(first_copies == 0, logs == 1, "{}", member.host);
+        programs.push(first_copies);
     }
+    assert!(programs.iter().all(|&count| count <= 302 / 6), "{programs:?}");
 }
 
 #[test]

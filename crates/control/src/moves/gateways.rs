@@ -8,7 +8,7 @@ use std::time::Duration;
 use cutwater_runtime::NodeId;
 use cutwater_topology::{Catalog, Family, NodeKind, PlacementError};
 
-use super::{GATEWAYS_LEARNED, Plan, SERVER_COST};
+use super::{GATEWAYS_LEARNED, Plan};
 
 /// A gateway that is drained stays for so long beside its successor. An idle client asks for news only every 2 s.
 const SUCCESSOR_LEARNED: Duration = Duration::from_secs(6);
@@ -34,7 +34,7 @@ impl Plan<'_> {
         let wanted = (wanted_gateways? as usize).max(1 + usize::from(needs_successor));
         if gateways.len() < wanted {
             let family = families.iter().position(|family| gateways.contains(&family.copies[0][0]));
-            let place = |copy| self.place(SERVER_COST, family, copy);
+            let place = |copy| self.place(&NodeKind::Gateway, family, copy);
             let hosts: Option<Vec<_>> = (gateways.len()..wanted).map(place).collect();
             return Some(self.catalog.add_gateways(&hosts?).map(|mut next| {
                 next.wanted_gateways = wanted_gateways;

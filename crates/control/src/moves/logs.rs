@@ -10,7 +10,7 @@ use cutwater_protocol::{
     report::{Report, Transit},
 };
 use cutwater_runtime::{Instant, NodeId};
-use cutwater_topology::{Arrival, Catalog, LogMove, LogSet, Placed, PlacementError, Publisher, SourceId};
+use cutwater_topology::{Arrival, Catalog, Duty, LogMove, LogSet, Placed, PlacementError, Publisher, SourceId};
 
 use super::{Plan, SERVER_COST};
 use crate::{health::Health, hosts::Hosts};
@@ -222,7 +222,8 @@ impl Plan<'_> {
                     !(member.is_draining || self.catalog.is_joining(name) || self.hosts.takes_no_logs(name))
                         && self.hosts.can_start_nodes(self.now, name)
                 };
-                let node = Placed { host: 0, cost: SERVER_COST, family: Some(family), copy, movable: false };
+                let node =
+                    Placed { host: 0, cost: SERVER_COST, family: Some(family), copy, duty: Duty::Log, movable: false };
                 set[copy] = self.balancer.add(node, can_start, |host| can_start(host) && !used.contains(&host))?;
                 used.push(set[copy]);
                 // As for a server that moves, a host that is down for a while is no reason to share one.

@@ -8,7 +8,7 @@ use cutwater_runtime::NodeId;
 use super::RevisionId;
 use crate::{
     Layout, Network, Node, NodeKind, PlacementError, Program, Publisher, Shard, colocation,
-    placement::{EVALUATOR_WEIGHT, Placer, SERVER_WEIGHT},
+    placement::{EVALUATOR_WEIGHT, GATEWAY_WEIGHT, LOG_WEIGHT, Placer},
 };
 
 impl Layout {
@@ -59,7 +59,8 @@ impl Layout {
 /// What a node weighs, as in a first layout. A program that has been replaced does no more work.
 fn weight(kind: &NodeKind, present: &Network) -> usize {
     match kind {
-        NodeKind::Log { .. } | NodeKind::Gateway => SERVER_WEIGHT,
+        NodeKind::Log { .. } => LOG_WEIGHT,
+        NodeKind::Gateway => GATEWAY_WEIGHT,
         NodeKind::Query { shard: Shard::Tenants { .. }, .. } => EVALUATOR_WEIGHT,
         NodeKind::Program { program, .. } => present.programs.get(program).map_or(0, colocation::weight),
         _ => colocation::IDLE_WEIGHT,
