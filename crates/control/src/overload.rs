@@ -27,7 +27,8 @@ use crate::health::{FRESH, Health};
 /// A copy with no more lag than this keeps up.
 const KEEPING_UP: Duration = Duration::from_millis(250);
 /// A copy is overloaded once it has come to a later cut so many times with more lag than ever since it last kept up,
-/// and its lag has reached `LAG_LIMIT`. One large cut, however long it takes, counts once. Only some of the lag need be
+/// and each time with at least `LAG_LIMIT`. One large cut, however long it takes, counts once. A storm loses ground for some seconds,
+/// in which so few bytes are worked off that every source would be throttled. Only some of the lag need be
 /// its own: on a machine that is short of CPU, each hop adds a little, and often waits for the one before.
 const PEAKS: u32 = 4;
 const LAG_LIMIT: Duration = Duration::from_secs(2);
@@ -78,7 +79,7 @@ struct Backlog {
     advanced: (Cut, Instant),
     /// When it last did not keep up.
     behind: Instant,
-    /// The most lag with which it has come to a cut, and how often that has risen.
+    /// The most lag with which it has come to a cut, and how often that has risen beyond the limit.
     peak: (Duration, u32),
     /// Whether it has been seen behind an input.
     is_own: bool,
@@ -185,7 +186,8 @@ impl Backlog {
         }
         if cut != self.advanced.0 {
             self.advanced = (cut, sample.at);
-            self.peak = (sample.lag.max(self.peak.0), self.peak.1 + u32::from(sample.lag > self.peak.0));
+            let is_peak = sample.lag > self.peak.0 && sample.lag >= LAG_LIMIT;
+            self.peak = (sample.lag.max(self.peak.0), self.peak.1 + u32::from(is_peak));
             self.is_overloaded |= self.is_own && self.peak.1 >= PEAKS && sample.lag >= LAG_LIMIT;
         }
         let suffices = |first: &Sample| {

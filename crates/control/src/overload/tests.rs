@@ -167,6 +167,13 @@ fn lag_that_grows_unevenly_and_hop_by_hop_throttles_until_an_input_stops() {
 }
 
 #[test]
+fn a_storm_that_loses_ground_for_five_seconds_throttles_nothing() {
+    let seconds = Model::new().run([1000, 50, 0], |second| if (9..14).contains(&second) { 150 } else { 2000 }, 30);
+    assert!(seconds.iter().any(|&(_, lag)| lag > 4 * SECOND), "{seconds:?}");
+    assert!(seconds.iter().all(|(taken, _)| taken[..2] == [1000, 50]), "{seconds:?}");
+}
+
+#[test]
 fn catching_up_after_an_input_has_stopped_throttles_nothing() {
     let catching_up = (31..).zip([30, 25, 25, 20, 20, 15, 15, 10, 10]).map(|(second, lag)| 10 * (second - lag));
     assert!(!throttles_after(2, [1; 28].into_iter().chain(catching_up)));
