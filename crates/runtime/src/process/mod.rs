@@ -42,6 +42,7 @@ use self::{
 };
 pub use self::{
     affinity::SmallProcesses,
+    cores::yield_to_servers,
     datagrams::Datagrams,
     file_disk::FileDisk,
     socket::{listening_address, open_file_limit},
