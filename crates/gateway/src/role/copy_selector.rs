@@ -9,17 +9,13 @@
 //! Heartbeats alone take half a second to show that a copy is paused or cut off. So once one is overdue while cuts come, the
 //! copies are *probed*. The one in use has *stalled* if it does not answer, and another has finished a cut that was taken since.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use cutwater_protocol::{
     Cut, Epoch,
     watch::{HEARTBEAT, Heartbeat},
 };
-use cutwater_runtime::{
-    Instant,
-    failover::{Lead, Outcome},
-    slowness::Penalty,
-};
+use cutwater_runtime::{Instant, slowness::Penalty};
 
 /// Watches that move have to catch up, which makes their new copy trail in its turn. So they stay there this long for each that
 /// has moved, up to the maximum, unless its link closes.
@@ -31,6 +27,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
 const LOSS_TIMEOUT: Duration = Duration::from_secs(10);
 /// How many of its own heartbeats later than at another copy a cut may come.
 const GRACE_BEATS: usize = 4;
+/// On crowded hosts the copy in use has so many, as long as it is heard. In a storm each copy trails the other now and then.
+const CROWDED_GRACE_BEATS: usize = 20;
 /// The copies are probed once a heartbeat is this late, and nothing else has come for `QUIET`.
 const OVERDUE: Duration = Duration::from_millis(15);
 const QUIET: Duration = Duration::from_millis(70);
@@ -50,7 +48,8 @@ pub(crate) struct CopySelector {
     /// Until when that stays the best, for the watches that have moved there.
     stay_until: Instant,
     /// What is added to every timeout and grace.
-    pub(crate) slack: Duration,
+    slack: Duration,
+    is_crowded: bool,
     quiet: Quiet,
     /// The copy that has stalled, until its penalty is over.
     stalled: Option<usize>,
@@ -76,10 +75,8 @@ impl Quiet {
 #[derive(Debug)]
 struct Heartbeats {
     received: Instant,
-    /// How many have come. The deadlines of its leads are counted in these.
-    count: usize,
-    /// The latest heartbeats, the oldest first. Only that one can be past its deadline.
-    leads: Vec<Lead<Heartbeat, usize>>,
+    /// The latest first, as far back as any grace goes.
+    recent: VecDeque<Heartbeat>,
 }
 
 impl CopySelector {
@@ -90,10 +87,16 @@ impl CopySelector {
             best: 0,
             stay_until: Instant::START,
             slack,
+            is_crowded: false,
             quiet: Quiet::new(Instant::NEVER, None),
             stalled: None,
             penalty: Penalty::new(FIRST_PENALTY),
         }
+    }
+
+    /// Takes the layout's slack, and that for crowded hosts.
+    pub(crate) fn set_slack(&mut self, of_layout: Duration, of_crowding: Duration) {
+        (self.slack, self.is_crowded) = (of_layout + of_crowding, !of_crowding.is_zero());
     }
 
     /// Any message has come, while this was the gateway's `latest` cut.
@@ -128,12 +131,11 @@ impl CopySelector {
 
     /// A heartbeat has come.
     pub(crate) fn receive(&mut self, copy: usize, now: Instant, heartbeat: Heartbeat) {
-        let grace = GRACE_BEATS + self.slack.div_duration_f32(HEARTBEAT).ceil() as usize;
-        let heartbeats = self.copies[copy].get_or_insert(Heartbeats { received: now, count: 0, leads: Vec::new() });
+        let longest_grace = self.grace(self.best);
+        let heartbeats = self.copies[copy].get_or_insert(Heartbeats { received: now, recent: VecDeque::new() });
         heartbeats.received = now;
-        heartbeats.count += 1;
-        heartbeats.leads.push(Lead { progress: heartbeat, deadline: heartbeats.count + grace });
-        heartbeats.leads.drain(..heartbeats.leads.len().saturating_sub(grace + 1));
+        heartbeats.recent.push_front(heartbeat);
+        heartbeats.recent.truncate(longest_grace + 1);
         self.stalled.take_if(|_| !self.penalty.is_in_force(now));
         self.choose();
     }
@@ -191,20 +193,24 @@ impl CopySelector {
 
     /// By how much a copy `trails` where any was a while ago.
     fn lag(&self, copy: usize, trails: impl Fn(&Heartbeat, &Heartbeat) -> usize) -> usize {
-        let Some(latest) = self.copies[copy].as_ref().and_then(|heartbeats| heartbeats.leads.last()) else {
+        let Some(latest) = self.copies[copy].as_ref().and_then(|heartbeats| heartbeats.recent.front()) else {
             return usize::MAX;
         };
-        let missed =
-            |other: &Heartbeats| match other.leads[0].check(other.count, |ahead| trails(&latest.progress, ahead)) {
-                Outcome::Missed(streams) => streams,
-                Outcome::Matched | Outcome::Pending => 0,
-            };
-        self.copies.iter().flatten().map(missed).max().unwrap_or(0)
+        let leads = self.copies.iter().flatten().filter_map(|other| other.recent.get(self.grace(copy)));
+        leads.map(|ahead| trails(latest, ahead)).max().unwrap_or(0)
+    }
+
+    /// By how many of another's heartbeats a copy may trail. They are counted, so that the gateway's own pause ends no grace.
+    fn grace(&self, copy: usize) -> usize {
+        let beats = if self.is_crowded && copy == self.best { CROWDED_GRACE_BEATS } else { GRACE_BEATS };
+        beats + self.slack.div_duration_f32(HEARTBEAT).ceil() as usize
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use cutwater_runtime::slack::SLACK;
+
     use super::*;
 
     /// The best copy, after each copy has told of these two streams at each of ten beats.
@@ -295,6 +301,21 @@ mod tests {
     fn a_copy_that_stands_still_is_left_early_only_for_one_that_has_gone_on() {
         assert!(left_after(|time| time) <= 150);
         assert!(left_after(|_| 0) > 400);
+    }
+
+    #[test]
+    fn on_crowded_hosts_a_copy_that_is_heard_is_left_late_and_returned_to_only_when_it_is_near() {
+        let (mut copies, mut beats) = (CopySelector::new(2, Duration::ZERO), 100..);
+        copies.set_slack(Duration::ZERO, SLACK);
+        let bests = [15, 30, 15, 5].map(|behind| {
+            for (beat, copy) in beats.by_ref().take(50).flat_map(|beat| [(beat, 0), (beat, 1)]) {
+                let streams = vec![Some(Cut(u64::from(if copy == 0 { beat - behind } else { beat })))];
+                let heartbeat = Heartbeat { epoch: Some(Epoch { began: 1, nonce: 1 }), streams, tenants: Cut(0) };
+                copies.receive(copy, Instant::START + HEARTBEAT * beat, heartbeat);
+            }
+            copies.best()
+        });
+        assert_eq!(bests, [0, 1, 1, 0]);
     }
 
     #[test]

@@ -249,7 +249,7 @@ impl Evaluators {
         self.latest = latest;
         let mut next = Instant::NEVER;
         for Evaluator { copies, selector, .. } in self.evaluators.values_mut() {
-            selector.slack = self.slack + io.slack();
+            selector.set_slack(self.slack, io.slack());
             if copies[selector.best()].watches.is_empty() {
                 continue;
             }
@@ -294,8 +294,12 @@ impl Evaluator {
         let best = self.selector.best();
         let left = std::mem::replace(&mut self.logged, best);
         if left != best {
-            tracing::info!(from = self.copies[left].name, to = self.copies[best].name, "watches change copy");
-            self.selector.on_move(self.copies[left].watches.len());
+            let (from, to, watches) =
+                (&self.copies[left].name, &self.copies[best].name, self.copies[left].watches.len());
+            if watches > 0 {
+                tracing::info!(from, to, watches, was_silent = self.selector.is_silent(left), "watches change copy");
+            }
+            self.selector.on_move(watches);
         }
         for (index, copy) in self.copies.iter().enumerate().filter(|&(index, _)| index != best || !self.is_in_use) {
             let reason = if self.selector.is_lost(index) { FailoverReason::Lost } else { FailoverReason::Behind };
