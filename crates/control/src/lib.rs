@@ -8,7 +8,7 @@
 //! | `hosts`, `moves` | which nodes move, and where to | in a catalog |
 //! | `rollout`, `declarations`, `fences` | when a staged revision comes into force | in a catalog |
 //! | `upgrade` | when the next format does | in a catalog |
-//! | `slack` | how much longer the nodes wait for one another | in the answers to their reports |
+//! | `slack` | whether the nodes wait longer for one another | in the answers to their reports |
 //! | `probes` | whether a host is ready, and may stop | in the answer to its probe |
 //!
 //! It runs beside all three replicas of the cut log, so that a new leader starts with all that the old one knew.
@@ -57,7 +57,7 @@ use self::{
     overload::Overloads,
     probes::Probes,
     rollout::Rollout,
-    slack::Slack,
+    slack::Crowding,
 };
 pub use self::{floor::FLOOR_STEPS, overload::Standing};
 
@@ -77,9 +77,9 @@ pub struct Controller {
     floor: Option<Floor>,
     gaps: GapKeeper,
     archive_changes: PendingChanges,
-    slack: Slack,
-    /// The links of the nodes that have reported another slack.
-    with_old_slack: Vec<Link>,
+    crowding: Crowding,
+    /// The links of the nodes whose slack is to be renewed.
+    short_of_slack: Vec<Link>,
 }
 
 impl Controller {
@@ -97,8 +97,8 @@ impl Controller {
             floor: None,
             gaps: GapKeeper::new(io.now()),
             archive_changes: PendingChanges::default(),
-            slack: Slack::default(),
-            with_old_slack: Vec::new(),
+            crowding: Crowding::default(),
+            short_of_slack: Vec::new(),
         };
         controller.reconfigure(catalog);
         controller
@@ -138,10 +138,9 @@ impl Controller {
         let (node, Report { incarnation, progress, .. }) = (link.peer, &report);
         self.note_holds(now, node, &report);
         self.probes.on_report(link, &report);
-        if let Some(round_trip) = report.round_trip {
-            self.slack.on_round_trip(now, &self.rollout.catalog.layout, node, round_trip);
+        if self.crowding.on_report(now, &self.rollout.catalog.layout, node, &report) {
+            self.short_of_slack.push(link);
         }
-        self.with_old_slack.extend((report.slack != self.slack.get(now)).then_some(link));
         self.log_links.extend(report.log.map(|_| link));
         let lag = progress.map(&lag_at).unwrap_or_default();
         let lag_of_need = progress.map(|progress| lag_at(Progress { cut: progress.needs, ..progress }));
@@ -316,8 +315,8 @@ impl Controller {
     /// Moves the floor along, and at the leader judges gaps and changes the catalog. Says when to be polled again.
     pub fn poll(&mut self, io: &mut dyn Io, cuts: &Cuts, phase: Phase, sequencer: &Sequencer) -> Instant {
         let leads = phase != Phase::Following;
-        for link in self.with_old_slack.drain(..).filter(|_| leads) {
-            io.send(link, &Notice::Slack(self.slack.get(io.now())));
+        for link in self.short_of_slack.drain(..).filter(|_| leads) {
+            io.send(link, &Notice::Crowded);
         }
         if let Some(epoch) = cuts.epoch {
             self.advance_floor(io, epoch, cuts, leads);

@@ -1,91 +1,111 @@
-//! Slack: how much longer every node waits for a peer while the whole cluster is slow.
+//! Finds that the cluster is *crowded*, so that all nodes are to have [slack](cutwater_runtime::slack).
 //!
-//! The timeouts of readers suit a calm network. On a congested one they all expire, and each probe, change of copy and return
-//! from a relay adds packets to the congestion. So the timeouts follow the round trips, as TCP's does (RFC 6298).
-//!
-//! One slow node must not raise the slack, or its readers would put up with it. So only what most gateways see counts, each
-//! of most of the cut log's replicas, and for two reviews in a row.
+//! It is if the nodes of several hosts queue for cores, or if packets queue on the way of most gateways. One host or gateway alone
+//! is no crowd, unless it is the only one: it is slow, and its peers must not put up with that.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cutwater_protocol::report::INTERVAL;
-use cutwater_runtime::{Instant, NodeId};
+use cutwater_protocol::report::{INTERVAL, Report};
+use cutwater_runtime::{Instant, NodeId, slack::LASTS};
 use cutwater_topology::{Layout, SLACK_ROUND_TRIPS};
 
+/// A host is crowded if its nodes together wait for a core for this share of the time.
+const WAITING: f64 = 0.5;
 /// The timeouts allow for a round trip that is this much longer than the layout says.
-const ALLOWED: Duration = Duration::from_millis(10);
-/// A cut is as late as about so many of the longest round trips together: it waits for the slowest host at each of its steps.
-const ROUND_TRIPS: u32 = 6;
-/// The slack changes in steps of this, since each change is a message to each node.
-const STEP: Duration = Duration::from_millis(20);
-/// It adds up to twice this to a failover.
-const MOST: Duration = Duration::from_millis(300);
-/// A gateway's report counts for this long.
+const ALLOWED: Duration = Duration::from_millis(20);
+/// A report counts for this long.
 const FRESH: Duration = Duration::from_secs(3);
+/// A node's slack is renewed once less than this is left of it.
+const RENEWAL: Duration = LASTS.saturating_sub(Duration::from_secs(5));
 
 #[derive(Default)]
-pub(crate) struct Slack {
-    round_trips: BTreeMap<NodeId, (Instant, Duration)>,
-    /// What the last two reviews have found.
-    wanted: [Duration; 2],
-    reviewed: Option<Instant>,
+pub(crate) struct Crowding {
+    samples: BTreeMap<NodeId, Sample>,
+    /// When that was last judged, and the verdict.
+    reviewed: Option<(Instant, bool)>,
 }
 
-impl Slack {
-    /// A gateway has reported its longest round trip.
-    pub(crate) fn on_round_trip(&mut self, now: Instant, layout: &Layout, gateway: NodeId, round_trip: Duration) {
-        self.round_trips.insert(gateway, (now, round_trip));
-        if self.reviewed.is_some_and(|reviewed| now - reviewed < INTERVAL) {
-            return;
+struct Sample {
+    at: Instant,
+    /// For how long the node has waited for a core in all, and the share of the time since its report before.
+    waited: Duration,
+    waiting: f64,
+    round_trip: Option<Duration>,
+}
+
+impl Crowding {
+    /// Takes a report, and returns whether its node's slack is to be renewed.
+    pub(crate) fn on_report(&mut self, now: Instant, layout: &Layout, node: NodeId, report: &Report) -> bool {
+        let waited = report.cpu_wait.time;
+        let share = |last: &Sample| waited.saturating_sub(last.waited).div_duration_f64((now - last.at).max(INTERVAL));
+        let waiting = self.samples.get(&node).map_or(0.0, share);
+        self.samples.insert(node, Sample { at: now, waited, waiting, round_trip: report.round_trip });
+        if self.reviewed.is_none_or(|(reviewed, _)| now - reviewed >= INTERVAL / 4) {
+            self.samples.retain(|node, sample| now - sample.at < FRESH && layout.nodes.contains_key(node));
+            self.reviewed = Some((now, self.lacks_cores(layout) || self.is_congested(layout)));
         }
-        self.round_trips.retain(|_, &mut (reported, _)| now - reported < FRESH);
-        let mut times = Vec::from_iter(self.round_trips.values().map(|&(_, time)| time));
-        // A gateway that says nothing is no witness of a slow cluster.
-        times.resize(times.len().max(layout.gateways().len()), Duration::ZERO);
-        times.sort();
-        let excess = times[(times.len() - 1) / 2].saturating_sub(ALLOWED + layout.slack / SLACK_ROUND_TRIPS);
-        let steps = excess.saturating_mul(ROUND_TRIPS).min(MOST).div_duration_f32(STEP) as u32;
-        (self.wanted, self.reviewed) = ([STEP * steps, self.wanted[0]], Some(now));
+        report.slack_lasts < RENEWAL && self.reviewed.is_some_and(|(_, is_crowded)| is_crowded)
     }
 
-    /// What the nodes are to add to the layout's slack.
-    pub(crate) fn get(&self, now: Instant) -> Duration {
-        let is_fresh = self.reviewed.is_some_and(|reviewed| now - reviewed < FRESH);
-        if is_fresh { self.wanted[0].min(self.wanted[1]) } else { Duration::ZERO }
+    fn lacks_cores(&self, layout: &Layout) -> bool {
+        let mut hosts = BTreeMap::<&str, f64>::new();
+        for (id, node) in layout.iter() {
+            *hosts.entry(&node.host).or_default() += self.samples.get(&id).map_or(0.0, |sample| sample.waiting);
+        }
+        hosts.values().filter(|&&waiting| waiting >= WAITING).count() >= hosts.len().min(2)
+    }
+
+    fn is_congested(&self, layout: &Layout) -> bool {
+        let limit = Some(ALLOWED + layout.slack / SLACK_ROUND_TRIPS);
+        let witnesses = self.samples.values().filter(|sample| sample.round_trip > limit).count();
+        2 * witnesses > layout.gateways().len()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use cutwater_topology::{Network, Placement};
+    use cutwater_runtime::CpuWait;
+    use cutwater_topology::{Host, Network, Placement};
 
     use super::*;
 
-    /// The slack after each second, given each of three gateways' round trips in it. All are in milliseconds.
-    fn slacks<const N: usize>(round_trip: u64, seconds: [[u64; 3]; N]) -> [u128; N] {
-        let (ms, mut slack, mut now) = (Duration::from_millis, Slack::default(), Instant::START);
-        let placement = Placement { gateways: Some(3), round_trip: ms(round_trip), ..Placement::default() };
+    /// Whether a cluster with a gateway on each host is found crowded. Each has a round trip, and a wait for a core in each second.
+    /// All are in milliseconds.
+    fn is_crowded(round_trip: u64, gateways: &[(u64, u64)]) -> bool {
+        let ms = Duration::from_millis;
+        let hosts = (0..gateways.len()).map(|index| format!("h{index}").parse::<Host>().unwrap()).collect();
+        let placement =
+            Placement { hosts, gateways: Some(gateways.len()), round_trip: ms(round_trip), ..Placement::default() };
         let layout = Layout::plan(&Network::default(), &placement).unwrap();
-        seconds.map(|times| {
-            now = now + INTERVAL;
-            for (gateway, time) in layout.gateways().into_iter().zip(times) {
-                slack.on_round_trip(now, &layout, gateway, ms(time));
+        let (mut crowding, mut renews) = (Crowding::default(), false);
+        for second in 0..3 {
+            for (gateway, &(round_trip, waited)) in layout.gateways().into_iter().zip(gateways) {
+                let cpu_wait = CpuWait { time: ms(9000 + waited * second), count: 1 };
+                let report = Report { cpu_wait, round_trip: Some(ms(round_trip)), ..Report::default() };
+                let now = Instant::START + INTERVAL * second as u32;
+                renews = crowding.on_report(now, &layout, gateway, &report);
+                assert!(!crowding.on_report(
+                    now,
+                    &layout,
+                    NodeId(0),
+                    &Report { slack_lasts: LASTS, ..Report::default() }
+                ));
             }
-            slack.get(now).as_millis()
-        })
+        }
+        renews
     }
 
     #[test]
-    fn it_follows_what_most_gateways_go_on_seeing_up_to_a_limit() {
-        let (slow, worst, calm) = ([2, 35, 40], [9000; 3], [2; 3]);
-        let seconds = [slow, slow, slow, worst, worst, worst, calm, calm];
-        assert_eq!(slacks(0, seconds), [0, 0, 140, 140, 180, 300, 300, 0]);
+    fn queues_for_cores_on_two_hosts_or_on_the_only_one_are_a_crowd() {
+        assert!(is_crowded(0, &[(2, 0), (2, 0), (2, 0), (2, 600), (2, 600)]));
+        assert!(is_crowded(0, &[(2, 600)]));
+        assert!(!is_crowded(0, &[(2, 100), (2, 100), (2, 1000)]));
     }
 
     #[test]
-    fn one_slow_gateway_a_slow_second_or_a_known_distance_is_no_reason() {
-        assert_eq!(slacks(0, [[900, 2, 2]; 4]), [0; 4]);
-        assert_eq!(slacks(0, [[2; 3], [900; 3], [2; 3], [2; 3]]), [0; 4]);
-        assert_eq!(slacks(80, [[85; 3]; 4]), [0; 4]);
+    fn long_round_trips_of_most_gateways_are_one_too_unless_the_distance_is_known() {
+        assert!(is_crowded(0, &[(2, 0), (35, 0), (40, 0)]));
+        assert!(!is_crowded(0, &[(900, 0), (2, 0), (2, 0)]));
+        assert!(!is_crowded(80, &[(85, 0); 3]));
     }
 }

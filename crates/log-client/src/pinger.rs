@@ -63,7 +63,7 @@ impl Pinger {
         let is_calm = self.replicas.iter().any(|(_, pings)| pings.has_had_answer() && pings.is_calm());
         for (dialer, pings) in &mut self.replicas {
             dialer.dial(io);
-            pings.set_slack(self.slack + io.slack());
+            pings.set_crowded(!io.slack().is_zero());
             if let Some(link) = dialer.link().filter(|_| pings.tick(self.due, io.now())) {
                 io.send(link, &Ping { is_well, is_calm });
             }

@@ -44,7 +44,7 @@ impl Reporter {
         match event {
             Event::Received(message) => match decode(message)? {
                 Notice::Gaps(notice) => return Ok(Some(*notice)),
-                Notice::Slack(slack) => io.set_slack(slack),
+                Notice::Crowded => io.renew_slack(),
             },
             Event::Closed => {
                 self.replicas.iter_mut().filter(|it| it.link() == Some(link)).for_each(|it| it.on_closed())
@@ -78,7 +78,7 @@ impl Reporter {
                 build: io.build(),
                 cpu_wait: io.cpu_wait(),
                 cpu_time: io.cpu_time(),
-                slack: io.slack(),
+                slack_lasts: io.slack_lasts(),
                 ..report()
             };
             let report = encode(&report);

@@ -329,7 +329,7 @@ impl LogServer {
         }
         let is_recovering = self.replicas_in_use().any(|replica| replica.group.is_recovering());
         let could_lead = server_is_caught_up && !disk_is_slow && !is_recovering;
-        self.slow_peers.tick(io.now(), could_lead, &mut self.peers);
+        self.slow_peers.tick(io.now(), io.slack(), could_lead, &mut self.peers);
         Ok(())
     }
 

@@ -70,8 +70,8 @@ pub struct Report {
     pub cpu_wait: cutwater_runtime::CpuWait,
     /// Its [`Clock::cpu_time`](cutwater_runtime::Clock::cpu_time), likewise. With the wait, it is what the node costs its host.
     pub cpu_time: Duration,
-    /// The [slack](cutwater_runtime::Transport::slack) that it has, likewise. The leader answers if that is to change.
-    pub slack: Duration,
+    /// For how long it still has [slack](cutwater_runtime::slack), likewise. The leader answers if that is to be renewed.
+    pub slack_lasts: Duration,
     /// A gateway's longest round trip to the cut log since its last report, at the middle one of the three replicas.
     pub round_trip: Option<Duration>,
     /// Named numbers for `/metrics`, such as `undefined_expressions_total`. A name that ends in `_total` only rises.
@@ -84,8 +84,8 @@ pub struct Report {
 pub enum Notice {
     /// To a program's copy: its gaps.
     Gaps(Box<GapNotice>),
-    /// The [slack](cutwater_runtime::Transport::slack) that the node is to have.
-    Slack(Duration),
+    /// The cluster is crowded, so the node is to have [slack](cutwater_runtime::slack).
+    Crowded,
 }
 
 /// A hold on the floor, for a subscriber that catches up.

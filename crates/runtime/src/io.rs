@@ -171,11 +171,16 @@ pub trait Transport {
     /// A hint for a link that the peer dialed: whether what is sent on it need not wake the peer, as another node is sure to.
     fn set_quiet(&mut self, _link: Link, _is_quiet: bool) {}
 
-    /// How much longer than usual a peer is to be waited for, as the whole cluster is slow at present.
-    fn slack(&self) -> Duration;
+    /// How much longer than usual a peer is to be waited for, as hosts are crowded at present.
+    fn slack(&self) -> Duration {
+        if self.slack_lasts().is_zero() { Duration::ZERO } else { crate::slack::SLACK }
+    }
 
-    /// Changes that. It is zero when the process starts.
-    fn set_slack(&mut self, slack: Duration);
+    /// For how long that [slack](crate::slack) is still to last.
+    fn slack_lasts(&self) -> Duration;
+
+    /// There has been a sign of crowding.
+    fn renew_slack(&mut self);
 }
 
 /// Files.

@@ -22,6 +22,7 @@ pub mod segment;
 #[cfg(any(test, feature = "simulated"))]
 pub mod simulated;
 mod size;
+pub mod slack;
 pub mod slowness;
 mod time;
 pub mod transfer;

@@ -23,6 +23,7 @@ const FORGOTTEN_AFTER: u32 = 8;
 #[derive(Clone, Debug)]
 pub struct Pings {
     limit: Duration,
+    is_crowded: bool,
     /// The longest that an answer has taken, since that was last asked.
     longest: Duration,
     /// When the unanswered one was due to be sent.
@@ -38,6 +39,7 @@ impl Pings {
     pub fn new(slack: Duration) -> Pings {
         Pings {
             limit: LATE + slack,
+            is_crowded: false,
             longest: Duration::ZERO,
             unanswered: None,
             last_answer_was_late: None,
@@ -45,9 +47,9 @@ impl Pings {
         }
     }
 
-    /// Changes that slack.
-    pub fn set_slack(&mut self, slack: Duration) {
-        self.limit = LATE + slack;
+    /// Says whether hosts are [crowded](crate::slack). Any peer is then late now and then, and only one that stays so is slow.
+    pub fn set_crowded(&mut self, is_crowded: bool) {
+        self.is_crowded = is_crowded;
     }
 
     /// The longest that an answer has taken since the last call.
@@ -92,8 +94,13 @@ impl Pings {
         self.late_ticks & 1 == 1
     }
 
-    /// Whether it has been late at half of the last eight ticks.
+    /// Whether it has been late at half of the last eight ticks, and on crowded hosts at half of the last 64 too.
     pub fn is_slow(&self) -> bool {
+        self.is_slow_now() && (!self.is_crowded || self.late_ticks.count_ones() >= u64::BITS / 2)
+    }
+
+    /// Whether it has been late at half of the last eight ticks.
+    pub fn is_slow_now(&self) -> bool {
         (self.late_ticks as u8).count_ones() >= LATE_TICKS
     }
 
@@ -165,6 +172,18 @@ mod tests {
     fn a_peer_is_not_slow_for_a_latency_spike_each_second_or_for_being_far_away() {
         assert!(!is_found_slow(0, |sent| sent.max(sent / 1000 * 1000 + 250)));
         assert!(!is_found_slow(240, |sent| sent + 160));
+    }
+
+    #[test]
+    fn on_crowded_hosts_a_peer_is_slow_only_once_it_has_been_late_for_seconds() {
+        let mut pings = Pings::new(Duration::ZERO);
+        pings.set_crowded(true);
+        let is_slow = |&tick: &u64| {
+            pings.tick(at(100 * tick), at(100 * tick));
+            pings.hear_answer(at(100 * tick + 60));
+            pings.is_slow()
+        };
+        assert_eq!((0..100).find(is_slow), Some(32));
     }
 
     #[test]

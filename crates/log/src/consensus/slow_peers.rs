@@ -94,11 +94,14 @@ impl SlowPeers {
     }
 
     /// Sends the pings, and finds the peers that are slow.
-    pub(crate) fn tick(&mut self, now: Instant, could_lead: bool, links: &mut Peers) {
+    pub(crate) fn tick(&mut self, now: Instant, slack: Duration, could_lead: bool, links: &mut Peers) {
         self.could_lead = could_lead;
         self.stall_timeout.decay(TICK);
+        // It is the only timeout before an election, so it gets what a reader's two do.
+        self.stall_timeout.slack = self.slack + 2 * slack;
         for (&node, peer) in &mut self.peers {
             peer.arrivals.tick();
+            peer.pings.iter_mut().for_each(|pings| pings.set_crowded(!slack.is_zero()));
             if peer.pings.as_mut().is_some_and(|pings| pings.tick(now, now)) {
                 links.send(node, &Envelope::Ping);
             }
@@ -156,6 +159,6 @@ impl SlowPeers {
 
 impl Peer {
     fn is_prompt(&self) -> bool {
-        self.pings.as_ref().is_some_and(|pings| !pings.is_slow())
+        self.pings.as_ref().is_some_and(|pings| !pings.is_slow_now())
     }
 }

@@ -26,7 +26,7 @@ const HALF_LIFE: Duration = Duration::from_secs(5);
 
 /// For how long a mate may leave a ping unanswered.
 pub(super) struct StallTimeout {
-    slack: Duration,
+    pub(super) slack: Duration,
     longest_delay: Duration,
 }
 

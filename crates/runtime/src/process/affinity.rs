@@ -11,14 +11,13 @@ use std::{ops::Range, time::Duration};
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
+use super::LONG_TURN;
 use crate::Instant;
 
 /// On fewer cores, there are seldom idle ones to be woken.
 const MIN_CORES: usize = 16;
 /// A host is crowded if it has this many small processes for each core.
 const MIN_PROCESSES_PER_CORE: usize = 4;
-/// A turn that takes this long is large work, or has had to wait for its core.
-const LONG_TURN: Duration = Duration::from_millis(20);
 /// For how long after large work a process may run anywhere.
 const UNPINNED_FOR: Duration = Duration::from_secs(2);
 

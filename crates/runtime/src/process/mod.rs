@@ -50,11 +50,15 @@ pub use self::{
 };
 use crate::{
     Address, AddressBook, Build, CatalogCheck, Clock, CpuWait, Disk, Fatal, Incarnation, Instant, Io, Jobs, Link,
-    NodeId, Role, Secrets, Service, Storage, Transport,
+    NodeId, Role, Secrets, Service, Storage, Transport, slack,
 };
 
 /// The longest that other events are deferred for the links that a role awaits.
 const MAX_DEFERRAL: Duration = Duration::from_millis(150);
+/// A turn that takes this long is large work, or has had to wait for its core.
+const LONG_TURN: Duration = Duration::from_millis(20);
+/// The time between two looks at the claims on the cores. It is below the shortest timeout.
+const CLAIM_CHECK: Duration = Duration::from_millis(50);
 
 /// The fingerprint that every node accepts from a dialer with the secret. It is a supervisor's, which may have yet to learn
 /// what its cluster runs.
@@ -85,7 +89,9 @@ pub struct Config {
 /// Runs one role.
 pub struct Process {
     links: Links,
-    slack: Duration,
+    slack_until: Instant,
+    /// When it next looks whether the cores are claimed.
+    next_claim_check: Instant,
     incarnation: Incarnation,
     build: Build,
     disk: Arc<FileDisk>,
@@ -139,7 +145,8 @@ impl Process {
         let random = fastrand::Rng::with_seed(getrandom::u64().map_err(io::Error::other)?);
         Ok(Process {
             links,
-            slack: Duration::ZERO,
+            slack_until: Instant::START + slack::LASTS,
+            next_claim_check: Instant::START,
             incarnation,
             build,
             disk,
@@ -198,6 +205,7 @@ impl Process {
         if let Some(affinity) = &mut self.affinity {
             affinity.note_turn(began..self.now);
         }
+        self.look_for_crowding(began);
         if let Some(release) = self.thread_pool.on_thread_exit
             && self.rss.has_settled(self.now)
         {
@@ -212,6 +220,18 @@ impl Process {
             role.handle(self, link, event)?;
         }
         Ok(())
+    }
+
+    /// Renews the slack at the end of a turn, if that was long or the host is in a storm.
+    fn look_for_crowding(&mut self, began: Instant) {
+        if self.now - began >= LONG_TURN {
+            self.renew_slack();
+        } else if self.now >= self.next_claim_check && self.slack_lasts() < slack::LASTS / 2 {
+            self.next_claim_check = self.now + CLAIM_CHECK;
+            if self.cores.are_claimed() {
+                self.renew_slack();
+            }
+        }
     }
 
     /// Waits for events, but not beyond the deadline. If that saves wake-ups, it lets them accumulate for a while.
@@ -301,12 +321,12 @@ impl Transport for Process {
         self.links.set_quiet(link, is_quiet);
     }
 
-    fn slack(&self) -> Duration {
-        self.slack
+    fn slack_lasts(&self) -> Duration {
+        self.slack_until - self.now
     }
 
-    fn set_slack(&mut self, slack: Duration) {
-        self.slack = slack;
+    fn renew_slack(&mut self) {
+        self.slack_until = self.now + slack::LASTS;
     }
 }
 
@@ -339,6 +359,7 @@ impl Jobs for Process {
 
     fn claim_cores(&mut self, is_claimed: bool) {
         self.cores.claim(is_claimed);
+        self.renew_slack();
     }
 
     fn are_cores_claimed(&self) -> bool {

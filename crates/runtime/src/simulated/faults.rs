@@ -17,7 +17,7 @@ impl World {
         node.machine.deaths += 1;
         self.scheduler.claims.remove(&node.machine.id);
         node.machine.addresses = AddressBook::default();
-        (node.machine.vouched, node.machine.slack) = (None, Duration::ZERO);
+        (node.machine.vouched, node.machine.slack_until) = (None, crate::Instant::START);
         node.machine.inbox.clear();
         node.machine.outbox.clear();
         node.machine.next_step = None;

@@ -50,7 +50,7 @@ pub(super) struct Machine {
     pub(super) catalog_check: Option<CatalogCheck>,
     /// What its process has [vouched for](Io::vouch_for).
     pub(super) vouched: Option<u64>,
-    pub(super) slack: Duration,
+    pub(super) slack_until: Instant,
     /// The machines whose name leads this one to their twin.
     pub(super) dials_twins: BTreeSet<NodeId>,
     pub(super) disk: Arc<SimulatedDisk>,
@@ -98,7 +98,7 @@ impl Machine {
             addresses: AddressBook::default(),
             catalog_check: None,
             vouched: None,
-            slack: Duration::ZERO,
+            slack_until: Instant::START,
             dials_twins: BTreeSet::new(),
             disk: Arc::new(SimulatedDisk::new(rng.u64(..))),
             note: Vec::new(),
@@ -189,12 +189,13 @@ impl Transport for SimulatedIo<'_> {
         self.machine.vouched = digest;
     }
 
-    fn slack(&self) -> Duration {
-        self.machine.slack
+    /// No turn is long here, and a start crowds nothing.
+    fn slack_lasts(&self) -> Duration {
+        if self.are_cores_claimed() { crate::slack::LASTS } else { self.machine.slack_until - self.now() }
     }
 
-    fn set_slack(&mut self, slack: Duration) {
-        self.machine.slack = slack;
+    fn renew_slack(&mut self) {
+        self.machine.slack_until = self.now() + crate::slack::LASTS;
     }
 
     fn forget_addresses(&mut self) {

@@ -195,9 +195,10 @@ impl World {
         self.nodes[node.0].role.is_none()
     }
 
-    /// The [slack](crate::Transport::slack) of a node's process.
+    /// The [slack](crate::slack) of a node's process, but for claims on the cores.
     pub fn slack(&self, node: NodeId) -> Duration {
-        self.nodes[node.0].machine.slack
+        let has_slack = crate::Instant::START + self.now() < self.nodes[node.0].machine.slack_until;
+        if has_slack { crate::slack::SLACK } else { Duration::ZERO }
     }
 
     /// How many times a node's process has ended.
