@@ -9,7 +9,6 @@ mod catalog_check;
 pub mod deferral;
 mod disk;
 mod encoding;
-pub mod failover;
 mod fatal;
 mod io;
 mod job;

@@ -38,7 +38,6 @@ use cutwater_protocol::{Cut, Epoch, Marks, StreamGaps};
 use cutwater_runtime::{
     Instant, Io, Link, NodeId, Service,
     deferral::STANDBY_BUSY_GRACE,
-    failover::{Lead, Outcome},
     slowness::{LATE, Penalty},
 };
 use cutwater_topology::{GapScope, Layout, Publisher};
@@ -71,8 +70,6 @@ const READ_FOR_LONG: Duration = Duration::from_secs(1);
 const BUSY_LASTS: Duration = BUSY_INTERVAL.saturating_mul(3);
 /// Its grace meanwhile, unless its reader is a standby.
 const BUSY_GRACE: Duration = Duration::from_secs(1);
-/// A program's copy that misses a lead has this much longer if the reader's host is in a storm. It may only be waiting for a core.
-const STORM_GRACE: Duration = Duration::from_millis(400);
 /// Once a copy has been out of reach for this long, the others are woken.
 const WAKE_AFTER: Duration = Duration::from_millis(300);
 /// The other copies are probed this often even without silence, which finds a copy that sends but lags.
@@ -110,6 +107,8 @@ pub(crate) struct Follower {
     names: Vec<String>,
     /// The copy from which a cut came last.
     sender: Option<usize>,
+    /// Why it has last left a copy, for the log.
+    why: &'static str,
     selections: Vec<Selection>,
     /// Whether its reader is a standby copy, since when that has been read as a first one, and whether it subscribes as a standby.
     is_of_standby: bool,
@@ -153,8 +152,6 @@ pub(crate) struct Follower {
     response_expected_until: Instant,
     /// Until when the copy being read counts as busy.
     busy_until: Instant,
-    /// The end of its last [`STORM_GRACE`], and the frontier at which that began.
-    storm_grace: (Instant, Frontier),
     probed: Instant,
     /// The reader's frontier at the last probe, and at the one before. By the time of an answer it is often further.
     frontiers_at_probes: [Frontier; 2],
@@ -204,7 +201,9 @@ impl CopyLink {
 /// A copy to fail over to, unless the current one matches its lead.
 struct Candidate {
     copy: usize,
-    lead: Lead<(Epoch, Cut), Instant>,
+    /// How far that copy had come, and the end of the current one's grace.
+    lead: (Epoch, Cut),
+    deadline: Instant,
     /// After this the cut is late, even if it comes by the deadline.
     due: Instant,
 }
@@ -215,6 +214,7 @@ impl Follower {
             publisher: input.publisher,
             names: input.names,
             sender: None,
+            why: "",
             selections: input.selections,
             is_of_standby: input.standby,
             read_since: None,
@@ -242,7 +242,6 @@ impl Follower {
             short_timeout_until: Instant::START,
             response_expected_until: Instant::START,
             busy_until: Instant::START,
-            storm_grace: (Instant::START, None),
             probed: Instant::START,
             frontiers_at_probes: [None; 2],
             candidate: None,
@@ -360,14 +359,14 @@ impl Follower {
     fn excused_until(&self, candidate: &Candidate) -> Instant {
         let grace = if self.is_of_standby { STANDBY_BUSY_GRACE } else { BUSY_GRACE };
         let is_patient = self.current == 0 && (self.is_unread_standby() || !self.is_of_standby);
-        if is_patient { self.busy_until.min(candidate.due + grace).max(self.storm_grace.0) } else { Instant::START }
+        if is_patient { self.busy_until.min(candidate.due + grace) } else { Instant::START }
     }
 
     /// Logs a change of copy once the new one has sent a cut, so that failed attempts leave no lines.
     pub(crate) fn log_failover(&mut self, cut: Cut) {
         if let Some(left) = self.sender.replace(self.current).filter(|&left| left != self.current) {
             let (from, to) = (&self.names[left], &self.names[self.current]);
-            tracing::info!(stream = ?self.publisher, from, to, %cut, "a reader changes copy");
+            tracing::info!(stream = ?self.publisher, from, to, %cut, why = self.why, "a reader changes copy");
         }
     }
 
@@ -413,8 +412,7 @@ impl Follower {
         let has_had_grace = self.failovers_at(frontier) == 0 && probed >= Some(self.unresponsive_at(now));
         if copy == 0 && keeps_up && self.mid_cut.is_none() && !self.penalty.is_in_force(now) {
             // Back to the preferred copy: the deadline is now, and no copy can reach that cut.
-            let lead = Lead { progress: (epoch, Cut(u64::MAX)), deadline: now };
-            self.candidate = Some(Candidate { copy, lead, due: now });
+            self.candidate = Some(Candidate { copy, lead: (epoch, Cut(u64::MAX)), deadline: now, due: now });
         } else if Some((epoch, upper)) > frontier && (self.candidate.is_none() || has_had_grace) {
             let timeout = if self.is_mid_cut_or_silent() { self.timeout(now) } else { NORMAL_TIMEOUT };
             let grace = if self.late_rounds >= LATE_ROUNDS { timeout.grace.min(LATE) } else { timeout.grace };
@@ -422,8 +420,7 @@ impl Follower {
             let wait = wait + self.route.delay();
             let due = now + LATE + self.slack + wait;
             let deadline = if has_had_grace { now } else { now + grace + wait };
-            let lead = Lead { progress: (epoch, upper), deadline };
-            self.candidate = Some(Candidate { copy, lead, due });
+            self.candidate = Some(Candidate { copy, lead: (epoch, upper), deadline, due });
         }
     }
 
@@ -444,7 +441,7 @@ impl Follower {
         if copy == self.current {
             (self.subscribed, self.busy_until) = (false, Instant::START);
             self.route.end();
-            self.current = (copy + 1) % self.copies.len();
+            (self.current, self.why) = ((copy + 1) % self.copies.len(), "closed");
             self.disconnects += 1;
             let rounds = self.disconnects / self.copies.len() as u32;
             let wait = if rounds == 0 { Duration::ZERO } else { FIRST_RETRY * (1 << (rounds - 1).min(8)) };
@@ -499,26 +496,20 @@ impl Follower {
             return false;
         }
         let now = io.now();
-        let is_due = |it: &Candidate| now >= it.lead.deadline && frontier < Some(it.lead.progress);
-        if self.candidate.as_ref().is_some_and(is_due)
-            && matches!(self.publisher, Publisher::Program(_))
-            && self.storm_grace.1 != frontier
-            && now >= self.storm_grace.0
-            && io.are_cores_claimed()
-        {
-            self.storm_grace = (now + STORM_GRACE, frontier);
-        }
         let is_excused = self.candidate.as_ref().is_some_and(|candidate| now < self.excused_until(candidate));
-        let outcome = |it: &Candidate| match it.lead.check(now, |&upper| usize::from(frontier < Some(upper))) {
-            Outcome::Missed(_) if is_excused => Outcome::Pending,
-            outcome => outcome,
-        };
-        if let Some(candidate) = self.candidate.take_if(|candidate| outcome(candidate) != Outcome::Pending) {
+        let is_matched = |it: &Candidate| frontier >= Some(it.lead);
+        if let Some(candidate) = self.candidate.take_if(|it| is_matched(it) || now >= it.deadline && !is_excused) {
             let still_sending = self.mid_cut.is_some_and(|last| self.is_recent(last, now));
-            if outcome(&candidate) != Outcome::Matched && !still_sending && candidate.copy != self.current {
+            if !is_matched(&candidate) && !still_sending && candidate.copy != self.current {
                 if self.current == 0 {
                     self.penalty.impose(now);
                 }
+                self.why = match self.copies[self.current].unanswered_since {
+                    _ if candidate.lead.1 == Cut(u64::MAX) => "returns",
+                    _ if now < self.busy_until => "busy",
+                    Some(_) => "silent",
+                    None => "behind",
+                };
                 self.leave(io);
                 self.current = candidate.copy;
                 self.failovers = self.failovers_at(frontier) + 1;
@@ -612,7 +603,7 @@ impl Follower {
             self.wake_standbys(io);
         }
         // Only silence needs a timer. The periodic probes can wait until a frame wakes the reader.
-        let deadline = |candidate: &Candidate| candidate.lead.deadline.max(self.excused_until(candidate));
+        let deadline = |candidate: &Candidate| candidate.deadline.max(self.excused_until(candidate));
         let held_up = Some(self.last_cut + SHORT_TIMEOUT.grace).filter(|&at| now < at && at < self.busy_until);
         self.candidate.iter().map(deadline).chain(held_up).fold(self.next_probe(now), Instant::min)
     }
@@ -768,8 +759,8 @@ pub(crate) mod tests {
         let mut world = World::new(0);
         let [reader, copies @ ..] = ["reader", "first", "second"].map(|name| world.add(name, |_| Ok(IdleRole)));
         let mut follower = following(copies.into());
-        world.with(reader, |_: &mut IdleRole, io| follower.resubscribe(io, FRONTIER));
         world.with(copies[0], |_: &mut IdleRole, io| io.claim_cores(is_in_storm));
+        world.with(reader, |_: &mut IdleRole, io| follower.resubscribe(io, FRONTIER));
         for _ in 0..3 {
             world.run_for(interval);
             world.with(reader, |_: &mut IdleRole, io| follower.on_frame(io.now(), 0, false));
@@ -797,7 +788,7 @@ pub(crate) mod tests {
     #[test]
     fn a_silent_copy_is_left_a_little_later_in_a_storm() {
         let [calm, storm] = [false, true].map(|is_in_storm| stays_for(SHORT_TIMEOUT.silence / 2, is_in_storm));
-        assert_eq!(storm, calm + STORM_GRACE);
+        assert_eq!(storm, calm + 2 * cutwater_runtime::slack::SLACK);
     }
 
     impl Role for crate::Outlet {
