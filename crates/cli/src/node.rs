@@ -185,9 +185,6 @@ impl RunNode {
         let layout = &catalog.layout;
         let me = layout.iter().find(|(_, node)| node.name == self.name).context("there is no such node")?.0;
         let kind = layout.node(me).kind.clone();
-        if matches!(kind, NodeKind::Program { .. } | NodeKind::Query { .. } | NodeKind::Examiner) {
-            cutwater_runtime::process::yield_to_servers();
-        }
         if !matches!(kind, NodeKind::Program { .. }) {
             reserve_descriptors();
         }

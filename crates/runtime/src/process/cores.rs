@@ -17,17 +17,6 @@ use rustix::{
     time::{ClockId, clock_gettime},
 };
 
-/// With it a thread gets a quarter as much of a core that it shares. That leaves room below for the jobs in the background.
-const EVALUATION_NICENESS: i32 = 6;
-
-/// Lowers the priority of the calling thread, and of those that it starts, for a node that evaluates rules.
-///
-/// A storm makes dozens of such threads ready at once. Log servers, gateways, relays and the kernel's own threads need little, but every
-/// write and diff waits for them.
-pub fn yield_to_servers() {
-    _ = rustix::process::nice(EVALUATION_NICENESS);
-}
-
 pub(super) struct Cores {
     /// How many the process may use while it is not pinned, and on which it may run. A quota makes the first fewer.
     pub(super) count: usize,

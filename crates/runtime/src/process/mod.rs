@@ -42,7 +42,6 @@ use self::{
 };
 pub use self::{
     affinity::SmallProcesses,
-    cores::yield_to_servers,
     datagrams::Datagrams,
     file_disk::FileDisk,
     socket::{listening_address, open_file_limit},
