@@ -9,7 +9,6 @@ mod catalog_check;
 pub mod deferral;
 mod disk;
 mod encoding;
-pub mod failover;
 mod fatal;
 mod io;
 mod job;
@@ -22,6 +21,7 @@ pub mod segment;
 #[cfg(any(test, feature = "simulated"))]
 pub mod simulated;
 mod size;
+pub mod slack;
 pub mod slowness;
 mod time;
 pub mod transfer;
