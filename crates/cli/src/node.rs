@@ -174,6 +174,15 @@ impl RunNode {
     }
 
     fn serve(&self, node_config: NodeConfig) -> Result<Infallible> {
+        let (mut process, mut role) = self.start(node_config)?;
+        let stop = process.run(&mut role);
+        // To drop a role or its process might be to wait for their threads.
+        mem::forget((role, process));
+        Err(stop.into())
+    }
+
+    /// The catalog grows with the whole network, so only a role that needs it keeps it beyond this.
+    fn start(&self, node_config: NodeConfig) -> Result<(Process, Following)> {
         let NodeConfig { secrets, settings, catalog, successions, .. } = node_config;
         if let Some(bytes) = ulimit() {
             Allocator::reserve_sparingly(bytes);
@@ -252,11 +261,7 @@ impl RunNode {
             }
         };
         let orders = read_orders(shared, data, labelled, process.waker())?;
-        let mut role = Following { role, orders, is_stopping: false };
-        let stop = process.run(&mut role);
-        // To drop a role or its process might be to wait for their threads.
-        mem::forget((role, process));
-        Err(stop.into())
+        Ok((process, Following { role, orders, is_stopping: false }))
     }
 }
 
@@ -333,7 +338,11 @@ impl Role for Following {
                 Order::HandOver => self.is_stopping = true,
             }
         }
-        latest.map_or(Ok(()), |catalog| catalog.configure(self.role.as_mut(), io))?;
+        if let Some(catalog) = latest {
+            catalog.configure(self.role.as_mut(), io)?;
+            drop(catalog);
+            io.release_memory();
+        }
         let deadline = self.role.poll(io)?;
         if !self.is_stopping {
             return Ok(deadline);

@@ -22,11 +22,8 @@ def private_kib(pid: int) -> int:
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(1092, match="holds the other programs")), False],
-    ids=["trigger", "control"],
-)
+@pytest.mark.bug(1092)
+@pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
 def test_a_program_does_not_keep_the_rules_of_all_others(trigger: bool) -> None:
     facts = {"small": 1} | {f"other{n}": 2000 if trigger else 1 for n in range(20)}
     files = {f"{name}.dl": RULES + "".join(f'mine("{name}-{n}").\n' for n in range(facts[name])) for name in facts}
