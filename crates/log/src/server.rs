@@ -375,7 +375,7 @@ impl LogServer {
         }
         let viewed = self.catalog.network().views.values().flat_map(|view| &view.from).map(|from| from.publisher);
         let logs = BTreeSet::from_iter(viewed.chain([Publisher::Registry]).filter(|&log| self.find(log).is_some()));
-        logs.into_iter().try_for_each(|log| Ok(self.outlet.stream_mut(log).flush()?))
+        logs.into_iter().try_for_each(|log| Ok(self.outlet.stream_mut(log).flush_lazily()?))
     }
 
     /// The logs that it has set files of aside, or is being sent what it lacks of; all of them if it began empty.

@@ -109,7 +109,14 @@ pub trait File: Send + Sync {
     fn truncate(&self, size: u64) -> io::Result<()>;
 
     /// A hint that so many bytes from `offset` on should go to the disk now. It waits for nothing and promises nothing.
-    fn start_writeback(&self, _offset: u64, _length: u64) {}
+    fn start_writeback(&self, offset: u64, length: u64);
+
+    /// A hint that all which has been written should be on the disk within seconds, if the file is open for so long. The kernel would
+    /// take half a minute. It outlasts a loss of power once a file system with a journal has next been synced, for whichever file.
+    fn keep(&self);
+
+    /// The same at once, and it waits. Such a file system then makes no later change of names durable without these bytes.
+    fn write_back(&self) -> io::Result<()>;
 
     /// Makes durable all that was written before the call.
     fn sync(&self) -> io::Result<()>;

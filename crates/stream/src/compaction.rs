@@ -104,6 +104,7 @@ impl Content {
             return Ok(());
         }
         self.flush()?;
+        self.keep();
         self.close_if_at_least((self.manifest.snapshot.weight / GARBAGE_SHARE).max(PAGE_BYTES) as u64)
     }
 

@@ -166,6 +166,11 @@ impl Content {
         if self.tail.after < self.extent.upper { self.write_tail(self.extent.upper, true) } else { Ok(()) }
     }
 
+    /// Has all its blocks reach the disk soon. One that is missing would take the later ones with it.
+    pub(crate) fn keep(&self) {
+        self.unsealed.iter().for_each(|segment| segment.last().file().keep());
+    }
+
     /// Between cuts: has the next cut begin a segment, if the open one has so many bytes.
     pub(crate) fn close_if_at_least(&mut self, bytes: u64) -> io::Result<()> {
         if self.unsealed.get(self.closed).is_some_and(|open| open.last().end() >= bytes) {
@@ -251,6 +256,9 @@ impl Content {
                 self.unsealed.push_mut(Unsealed { name, blocks }).last()
             }
         });
+        if !chunks.is_empty() {
+            self.keep();
+        }
         let next = Tail { number: number + 1, after: header.upper(), chunks: Vec::new(), bytes: 0 };
         self.recent.push_back(std::mem::replace(&mut self.tail, next).chunks);
         if whole {

@@ -9,6 +9,9 @@
 //!
 //! Nothing here need be durable, since all of it can be derived again. Instead each block has a header that says where it belongs, so
 //! that whatever is missing, stale or corrupt is noticed and never reads as "no change". A stream of another [`FORMAT`] is discarded.
+//!
+//! But what a loss of power takes has to be derived again, by all programs at once. So blocks with rows are [kept](File::keep), and
+//! a compaction writes its files back before a manifest names them.
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
@@ -199,6 +202,18 @@ pub(crate) fn misplaced() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, "a block of a stream is not the one that was written")
 }
 
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    record::put_value(&mut bytes, value);
+    bytes
+}
+
+/// For a small file that is about to be closed.
+fn start_writeback(file: &dyn File) -> io::Result<()> {
+    file.start_writeback(0, file.size());
+    Ok(())
+}
+
 /// The files of one stream.
 #[derive(Clone)]
 pub(crate) struct StreamFiles {
@@ -242,24 +257,39 @@ impl StreamFiles {
         }
     }
 
-    /// Writes a manifest, which is durable if its files are.
+    /// Writes a stream's first manifest, and waits for no disk.
+    pub(crate) fn save_first_manifest(&self, manifest: &Manifest) -> io::Result<()> {
+        self.save(&self.manifest(manifest), "draft", manifest, start_writeback)
+    }
+
+    /// Writes a later one. It is durable if its files are synced, and otherwise reaches the disk after them.
     pub(crate) fn save_manifest(&self, manifest: &Manifest) -> io::Result<()> {
-        let (name, mut bytes) = (self.manifest(manifest), Vec::new());
-        record::put_value(&mut bytes, manifest);
+        let name = self.manifest(manifest);
         if manifest.files().all(|file| file.is_synced) {
-            return self.disk.replace(&name, &bytes);
+            return self.disk.replace(&name, &encode(manifest));
         }
-        let draft = format!("{name}.draft");
-        self.disk.create(&draft)?.append(&bytes)?;
-        self.disk.rename(&draft, &name)
+        let mut unsynced = manifest.files().filter(|file| !file.is_synced);
+        unsynced.try_for_each(|file| self.disk.open(&file.name)?.write_back())?;
+        self.save(&name, "draft", manifest, |file| file.write_back())
     }
 
     pub(crate) fn save_lineage(&self, incarnation: u64, lineage: &Lineage) -> io::Result<()> {
-        let mut bytes = Vec::new();
-        record::put_value(&mut bytes, &(incarnation, lineage));
-        let draft = format!("{}.draft-{}", self.lineage(), bytes.len());
-        self.disk.create(&draft)?.append(&bytes)?;
-        self.disk.rename(&draft, &self.lineage())
+        let saved = (incarnation, lineage);
+        self.save(&self.lineage(), &format!("draft-{}", encode(&saved).len()), &saved, start_writeback)
+    }
+
+    /// Makes a value all of a file, by way of a draft with this suffix, which is first sent to the disk in some way.
+    fn save(
+        &self,
+        name: &str,
+        suffix: &str,
+        value: &impl Serialize,
+        send: impl FnOnce(&dyn File) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let draft = format!("{name}.{suffix}");
+        let file = self.disk.create(&draft)?;
+        file.append(&encode(value)).and_then(|()| send(&*file))?;
+        self.disk.rename(&draft, name)
     }
 
     /// The value that is all of a file.

@@ -103,8 +103,9 @@ impl Stream {
 
     /// The second half: begins with what its last draft has written.
     pub fn begin_with(&mut self, FirstSnapshot(manifest): FirstSnapshot) -> Result<(), Fatal> {
-        self.files.save_manifest(&manifest)?;
+        self.files.save_first_manifest(&manifest)?;
         let content = Content::new(self.files.clone(), Recovered { manifest, unsealed: Vec::new() })?;
+        content.snapshot[0].file().keep();
         self.content.insert(content).held_until = Some(Instant::START);
         Ok(())
     }
@@ -144,8 +145,15 @@ impl Stream {
         self.discard_if_damaged(deleted)
     }
 
-    /// Writes the cuts that it has only in memory, unless it is within one.
+    /// Writes the cuts that it has only in memory, unless it is within one, and has them [kept](cutwater_runtime::File::keep).
     pub fn flush(&mut self) -> io::Result<()> {
+        self.flush_lazily()?;
+        self.content.iter().for_each(Content::keep);
+        Ok(())
+    }
+
+    /// The same, but if they have no rows, they may stay in the kernel's cache. So an idle stream costs the disk little.
+    pub fn flush_lazily(&mut self) -> io::Result<()> {
         self.content.as_mut().filter(|content| content.is_whole).map_or(Ok(()), Content::flush)
     }
 

@@ -17,7 +17,7 @@ use std::{
         mpsc::{Receiver, RecvTimeoutError, TryRecvError},
     },
     thread,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Context, Result};
@@ -48,6 +48,8 @@ use crate::{
 const START_INTERVAL: Duration = Duration::from_millis(20);
 /// How often the disk's free space is looked at.
 const MEASURING_INTERVAL: Duration = Duration::from_secs(1);
+/// How often the file system's journal is committed.
+const COMMIT_INTERVAL: Duration = Duration::from_secs(2);
 
 /// For how long the nodes of a host that stops may take to hand over.
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -124,6 +126,7 @@ impl Supervisor {
             node_config,
         };
         measure_disk(&supervisor.data, &supervisor.heartbeat)?;
+        commit_journal(&supervisor.data)?;
         supervisor.add_nodes(Duration::ZERO);
         let style = ProgressStyle::with_template("starting nodes {bar:30} {pos}/{len}")?;
         let progress = ProgressBar::new(supervisor.nodes.len() as u64).with_style(style);
@@ -349,4 +352,17 @@ fn measure_disk(data: &DataDir, heartbeat: &Heartbeat) -> io::Result<()> {
         }
     };
     thread::Builder::new().name("free-space".into()).spawn(measure).map(drop)
+}
+
+/// Makes durable what the nodes have [kept](cutwater_runtime::File::keep), by one sync for all of them. It changes the folder's
+/// time first, or there might be nothing to sync. Nothing waits for it, and its thread lasts as long as the process.
+fn commit_journal(data: &DataDir) -> io::Result<()> {
+    let folder = fs::File::open(&data.0)?;
+    let commit = move || {
+        loop {
+            thread::sleep(COMMIT_INTERVAL);
+            _ = folder.set_modified(SystemTime::now()).and_then(|()| folder.sync_all());
+        }
+    };
+    thread::Builder::new().name("journal".into()).spawn(commit).map(drop)
 }

@@ -28,7 +28,7 @@ use std::{
 
 use cutwater_engine::{DeltaRules, Evaluator};
 use cutwater_plan::RelationId;
-use cutwater_protocol::{Lineage, Marks};
+use cutwater_protocol::{Cut, Lineage, Marks};
 use cutwater_rows::Changes;
 use cutwater_runtime::{Disk, Fatal, File, Instant, Io, Job, mib, transfer, transfer::Donations};
 use cutwater_stream::Arrival;
@@ -68,7 +68,7 @@ pub struct Imaging {
     pub least_bytes: u64,
     /// How soon a copy without an image writes one, and how often it looks at the room on its disk.
     pub delay: Duration,
-    /// The usual time from one image to its renewal, at least. By then the kernel has written the files of its stream.
+    /// The usual time from one image to its renewal, at least.
     pub renewal: Duration,
     /// A copy derives its tables from scratch after this long, or up to twice that.
     pub audit: Duration,
@@ -136,6 +136,8 @@ pub(crate) struct Images {
     room_due: Instant,
     writeback_due: Instant,
     flush_due: Instant,
+    /// The copy's cut at the last flush.
+    flushed_at: Option<Cut>,
     counts: ImageCounts,
 }
 
@@ -306,6 +308,7 @@ impl ProgramNode {
             room_due: Instant::START,
             writeback_due: Instant::START,
             flush_due: Instant::START,
+            flushed_at: None,
             counts: ImageCounts::default(),
         }));
         let ids = ImageId::list(&*io.disk());
@@ -371,7 +374,9 @@ impl ProgramNode {
         if images.kept.last_mut().is_some_and(|it| it.tail.flush().is_err()) {
             images.discard();
         }
-        Ok(self.outlet.stream_mut(self.publisher).flush()?)
+        let is_idle = std::mem::replace(&mut images.flushed_at, self.cut) >= Some(self.last_change);
+        let stream = self.outlet.stream_mut(self.publisher);
+        Ok(if is_idle { stream.flush_lazily() } else { stream.flush() }?)
     }
 
     /// The digest of its rules.

@@ -111,15 +111,26 @@ impl Tail {
         }
     }
 
-    /// Writes what it holds.
+    /// Writes what it holds. If that has rows, it is to outlast a loss of power.
     pub(super) fn flush(&mut self) -> io::Result<()> {
+        let has_rows = !self.buffer.is_empty();
         self.mark();
-        if self.buffer.is_empty() { Ok(()) } else { self.file.append(&std::mem::take(&mut self.buffer)) }
+        if !self.buffer.is_empty() {
+            self.file.append(&std::mem::take(&mut self.buffer))?;
+        }
+        if has_rows {
+            self.file.keep();
+        }
+        Ok(())
     }
 
     /// Writes what it holds, if the floor has risen.
     pub(super) fn follow_floor(&mut self, floor: Cut) -> io::Result<()> {
-        if std::mem::replace(&mut self.floor, floor) < floor { self.flush() } else { Ok(()) }
+        if std::mem::replace(&mut self.floor, floor) < floor {
+            self.flush()?;
+            self.file.keep();
+        }
+        Ok(())
     }
 
     pub(super) fn file(&self) -> Arc<dyn File> {

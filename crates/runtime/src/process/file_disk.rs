@@ -1,7 +1,7 @@
 //! A [`Disk`] on a real file system.
 //!
 //! Most of what a cluster writes is never synced. Left alone, the kernel lets gigabytes of it gather and then writes them
-//! at once, and for seconds every fsync of the logs waits behind that. So a growing file's writeback is started early, in pieces.
+//! at once, and for seconds every fsync of the logs waits behind that. So a growing file's [`Writeback`] is started early.
 
 use std::{
     collections::BTreeSet,
@@ -15,7 +15,7 @@ use std::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
-    time::{Duration, Instant, UNIX_EPOCH},
+    time::{Duration, UNIX_EPOCH},
 };
 
 use bytes::Bytes;
@@ -28,12 +28,10 @@ use rustix::{
 use super::{
     folder::Folder,
     housekeeping::{Change, Housekeeping},
+    writeback::{self, Writeback},
 };
 use crate::{Disk, File, is_media_error};
 
-/// How much of a file is sent to the disk at a time, and how often at most. So a storm is not slowed down by it.
-const WRITEBACK_BYTES: u64 = 512 << 10;
-const WRITEBACK_INTERVAL: Duration = Duration::from_millis(100);
 /// How far ahead a file is padded.
 const PADDING_BYTES: usize = 128 << 10;
 /// How many folders above a node's own may have gained an entry on its way: the nodes', the cluster's, and its parent.
@@ -56,8 +54,7 @@ struct OpenFile {
     size: AtomicU64,
     /// Where the zeros end that have been written beyond its size.
     padded_to: AtomicU64,
-    /// How much of it is on the disk or on its way there, and since when.
-    written_back: Mutex<(u64, Instant)>,
+    writeback: Arc<Writeback>,
 }
 
 impl Drop for OpenFile {
@@ -83,16 +80,6 @@ impl OpenFile {
                 self.file().write_all_at(bytes, offset)
             }
             (written, _) => written,
-        }
-    }
-
-    /// Starts the writeback of the next piece, if one is due. It waits for nothing and promises nothing.
-    fn write_behind(&self) {
-        let (written_back, since) = &mut *self.written_back.lock().expect("no panic under the lock");
-        if self.size() >= *written_back + WRITEBACK_BYTES && since.elapsed() >= WRITEBACK_INTERVAL {
-            self.start_writeback(*written_back, WRITEBACK_BYTES);
-            *written_back += WRITEBACK_BYTES;
-            *since = Instant::now();
         }
     }
 
@@ -176,7 +163,7 @@ impl Disk for FileDisk {
             housekeeping: self.housekeeping.clone(),
             size: size.into(),
             padded_to: size.into(),
-            written_back: Mutex::new((size, Instant::now())),
+            writeback: Writeback::new(size).into(),
         }))
     }
 
@@ -240,7 +227,7 @@ impl File for OpenFile {
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
         self.write_at(bytes, self.size())?;
         self.size.fetch_add(bytes.len() as u64, Ordering::Release);
-        self.write_behind();
+        self.writeback.take_whole_piece(self.size()).into_iter().for_each(|it| self.start_writeback(it.0, it.1));
         Ok(())
     }
 
@@ -280,18 +267,28 @@ impl File for OpenFile {
     fn truncate(&self, size: u64) -> io::Result<()> {
         self.file().set_len(size)?;
         self.size.store(size, Ordering::Release);
+        self.writeback.truncate(size);
         Ok(())
     }
 
-    /// Linux starts to write the dirty pages of the range, and drops only those that were clean.
     fn start_writeback(&self, offset: u64, length: u64) {
         if let Some((file, housekeeping)) = self.file.clone().zip(self.housekeeping.as_ref()) {
-            housekeeping.blocks.run(move || _ = fadvise(file, offset, NonZero::new(length), Advice::DontNeed));
+            housekeeping.blocks.run(move || writeback::start(&file, (offset, length)));
         }
     }
 
+    fn keep(&self) {
+        if let Some((file, housekeeping)) = self.file.as_ref().zip(self.housekeeping.as_ref()) {
+            self.writeback.keep(self.size(), file, &housekeeping.blocks);
+        }
+    }
+
+    fn write_back(&self) -> io::Result<()> {
+        writeback::complete(self.file())
+    }
+
     fn sync(&self) -> io::Result<()> {
-        *self.written_back.lock().expect("no panic under the lock") = (self.size(), Instant::now());
+        self.writeback.note_sync(self.size());
         self.file().sync_data()
     }
 

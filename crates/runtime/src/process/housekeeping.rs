@@ -7,10 +7,11 @@
 //! What is queued when the process is killed is undone, as a loss of power would undo it. Once a change has failed, so does every wait.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc},
     thread,
+    time::{Duration, Instant},
 };
 
 use super::folder::Folder;
@@ -50,17 +51,44 @@ pub(super) struct Housekeeping {
 }
 
 /// A thread that does its work in order.
-pub(super) struct Worker(mpsc::Sender<Box<dyn FnOnce() + Send>>);
+pub(super) struct Worker(mpsc::Sender<(Instant, Step)>);
+
+/// Some work, which says after how long it is to be called again, if at all.
+type Step = Box<dyn FnMut() -> Option<Duration> + Send>;
 
 impl Worker {
     fn start(name: &str) -> io::Result<Worker> {
-        let (sender, receiver) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
+        let (sender, receiver) = mpsc::channel();
         let thread = thread::Builder::new().name(name.to_owned()).stack_size(STACK_BYTES);
-        thread.spawn(|| receiver.into_iter().for_each(|work| work())).map(|_| Worker(sender))
+        thread.spawn(move || Worker::work(&receiver)).map(|_| Worker(sender))
+    }
+
+    fn work(receiver: &mpsc::Receiver<(Instant, Step)>) {
+        let (mut waiting, mut serials) = (BTreeMap::<_, Step>::new(), 0u64..);
+        loop {
+            let first = waiting.keys().next().map(|&(due, _): &(Instant, _)| due);
+            let timeout = first.map_or(Duration::MAX, |due| due.saturating_duration_since(Instant::now()));
+            let next = match receiver.recv_timeout(timeout) {
+                Ok(new) => Some(new),
+                Err(_) if let Some(due) = waiting.first_entry().filter(|it| it.key().0 <= Instant::now()) => {
+                    let mut step = due.remove();
+                    step().map(|delay| (Instant::now() + delay, step))
+                }
+                Err(mpsc::RecvTimeoutError::Timeout) => None,
+                Err(mpsc::RecvTimeoutError::Disconnected) => return,
+            };
+            waiting.extend(next.map(|(due, step)| ((due, serials.next()), step)));
+        }
     }
 
     pub(super) fn run(&self, work: impl FnOnce() + Send + 'static) {
-        self.0.send(Box::new(work)).expect("the thread lasts as long as its sender");
+        let mut work = Some(work);
+        self.repeat_after(Duration::ZERO, move || work.take().map(|work| work()).and(None));
+    }
+
+    /// Has a step taken after a delay, and again after each delay that it returns.
+    pub(super) fn repeat_after(&self, delay: Duration, step: impl FnMut() -> Option<Duration> + Send + 'static) {
+        self.0.send((Instant::now() + delay, Box::new(step))).expect("the thread lasts as long as its sender");
     }
 
     fn drain(&self) {

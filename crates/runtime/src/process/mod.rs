@@ -24,6 +24,7 @@ mod shm_channel;
 mod socket;
 mod socket_folder;
 mod thread_pool;
+mod writeback;
 
 use std::{
     cell::OnceCell,

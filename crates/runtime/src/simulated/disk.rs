@@ -61,6 +61,8 @@ struct Content {
     born: u64,
     /// How many of the bytes are safe.
     synced: usize,
+    /// How many have been kept or written back, which promises nothing.
+    kept: usize,
     /// How far zeros follow the bytes, and how far they safely do.
     extent: usize,
     synced_extent: usize,
@@ -240,6 +242,15 @@ impl SimulatedDisk {
             lock(content).tear(rng);
         }
         state.power_until = u64::MAX;
+    }
+
+    /// A loss of power on a file system with a journal, which has every name, and of the bytes just those that were kept or synced.
+    pub fn lose_all_that_was_not_kept(&self) {
+        for content in lock(&self.0).names.values() {
+            let Content { bytes, synced, kept, .. } = &mut *lock(content);
+            bytes.truncate(*synced.max(kept));
+        }
+        self.roll_back(self.snapshot());
     }
 
     pub(super) fn lost_power(&self) -> bool {
@@ -443,9 +454,9 @@ impl File for SimulatedFile {
 
     fn truncate(&self, size: u64) -> io::Result<()> {
         lock(&self.disk).operate()?;
-        let Content { bytes, synced, truncated, writes, only_cached, extent, .. } = &mut *lock(&self.content);
+        let Content { bytes, synced, truncated, writes, only_cached, extent, kept, .. } = &mut *lock(&self.content);
         let size = size as usize;
-        *extent = size.min(*extent);
+        (*extent, *kept) = (size.min(*extent), size.min(*kept));
         if size < *synced {
             truncated.splice(..0, bytes[size..*synced].iter().copied());
             *synced = size;
@@ -475,6 +486,22 @@ impl File for SimulatedFile {
         content.synced = content.writes.first().map_or(usize::MAX, |&(_, offset)| offset).min(content.bytes.len());
         content.truncated.clear();
         content.synced_extent = content.extent;
+        Ok(())
+    }
+
+    fn start_writeback(&self, offset: u64, length: u64) {
+        let Content { bytes, synced, kept, .. } = &mut *lock(&self.content);
+        if offset as usize <= *synced.max(kept) {
+            *kept = bytes.len().min((offset + length) as usize).max(*kept);
+        }
+    }
+
+    fn keep(&self) {
+        self.start_writeback(0, self.size());
+    }
+
+    fn write_back(&self) -> io::Result<()> {
+        self.keep();
         Ok(())
     }
 

@@ -147,6 +147,30 @@ fn after_a_kill_of_all_each_copy_goes_on_from_its_image_though_the_floor_has_pas
     });
 }
 
+/// The stream is small, so it is never synced, and it is compacted all the time.
+#[test]
+fn a_copy_goes_on_from_its_image_after_a_loss_of_power_that_spares_only_what_was_kept() {
+    Story::tell(NEVER, async |story| {
+        let copy = story.copies[1];
+        story.leave_only_the_standby();
+        story.until(|| story.counts(copy).written > 0).await;
+        for round in 0..12 {
+            for _ in 0..3 * round {
+                story.toggle("c", &format!("d{}", story.position.get() % 7)).await;
+                story.cluster.sleep(Duration::from_millis(200)).await;
+            }
+            story.cluster.sleep(Duration::from_secs(1)).await;
+            story.cluster.world().kill(copy);
+            story.cluster.world().disk(copy).lose_all_that_was_not_kept();
+            story.cluster.start(copy);
+            story.toggle("a", "b").await;
+            story.check_answer().await;
+            assert_eq!(story.counts(copy).restored, 1, "in round {round}");
+        }
+        assert_eq!(story.stops(), [""; 0]);
+    });
+}
+
 /// The power fails after one more operation on the disk each time, while the copy restores, follows its input and writes images.
 #[test_case(|_, _| {}; "alone")]
 #[test_case(|world, copy| world.disk(copy).corrupt(); "with a damaged file")]
