@@ -4,7 +4,7 @@ from .cluster import BINARY, PORT, ROOT, Cluster
 from .postgres import Feed, Postgres
 from .proxy import Proxy
 from .source_db import logged, network, rows, settled
-from .streams import events
+from .streams import events, merged_diff
 from .typescript import node
 from .waiting import HarnessError, eventually, wait_for
 
@@ -20,6 +20,7 @@ __all__ = [
     "events",
     "eventually",
     "logged",
+    "merged_diff",
     "network",
     "node",
     "rows",

@@ -17,6 +17,8 @@ class Response(http.client.HTTPResponse):
     reopen: Callable[[str], "Response"]
     may_be_shed: Callable[[], bool]
     """Whether a gateway has begun to send its clients to the others, for being slow, since this was asked for."""
+    is_within_event = False
+    """Whether it has ended after part of an event."""
 
 
 def events(response: http.client.HTTPResponse) -> Iterator[Event]:
@@ -45,6 +47,21 @@ def events(response: http.client.HTTPResponse) -> Iterator[Event]:
                 return
 
 
+def merged_diff(response: Response) -> Any:
+    """The first diff of a watch if that is merged, or else None. Poll it to learn that a quota has trimmed the history.
+
+    The quota may take the plain diff while that is being sent, which breaks the stream within the event.
+    """
+    with response:
+        assert response.status == 200, response.read()
+        for kind, _, document in _parsed(response):
+            assert kind != "error", document
+            if kind == "diff":
+                return document if document.get("merged") else None
+    assert response.is_within_event or response.may_be_shed(), "the stream has ended between events"
+    return None
+
+
 def _resuming(response: Response, latest: dict[str, str]) -> str:
     path, _, query = response.target.partition("?")
     parameters = parse_qsl(query)
@@ -68,3 +85,5 @@ def _parsed(response: http.client.HTTPResponse) -> Iterator[Event]:
         elif line == "\n" and kind:
             yield kind, cursor, json.loads("\n".join(data))
             kind, cursor, data = None, None, []
+    if isinstance(response, Response):
+        response.is_within_event = kind is not None

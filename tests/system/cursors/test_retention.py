@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from harness import Cluster, events, eventually, wait_for
+from harness import Cluster, events, eventually, merged_diff, wait_for
 from harness.steps import await_failure, await_floor, is_served, numbers, read
 
 PLAIN = {
@@ -129,13 +129,7 @@ def test_the_quota_of_history_expires_no_cursor_within_the_retention():
         for x in range(20):
             assert is_served(cluster, cluster.write("s", insert={"r": [[x]]}, delete={"r": [[x - 1]]}), "probe")
 
-        def merged():
-            response = resume(cluster, "q", cursor)
-            assert response.status == 200, "the cursor is gone"
-            event = first_event(response)[2]
-            return event.get("merged") and event["changes"]["q"]
-
-        changes = wait_for(merged, 30, pause=1)
+        changes = wait_for(lambda: merged_diff(resume(cluster, "q", cursor)), 30, pause=1)["changes"]["q"]
         assert sorted(row[:2] for row in changes["insert"]) == [[19, n] for n in range(100)]
         assert not changes.get("delete")
 
@@ -152,7 +146,7 @@ def test_a_cursor_within_the_retention_can_be_acknowledged_beyond_the_quota_of_h
         for x in range(20):
             assert is_served(cluster, cluster.write("s", insert={"r": [[x]]}, delete={"r": [[x - 1]]}))
         if history == "1MiB":
-            eventually(lambda: first_event(resume(cluster, "q", cursor))[2].get("merged"), pause=1)
+            eventually(lambda: merged_diff(resume(cluster, "q", cursor)), pause=1)
         code, body = cluster.call("tenant:t", "POST", "/v1/acks", {"queries": ["q"], "cursor": cursor})
         assert code in (200, 204), f"the acknowledgement is refused: {body}"
 
@@ -178,7 +172,7 @@ def test_a_cursor_that_is_acknowledged_beyond_the_quota_of_history_outlasts_the_
         cursor = cursor_after(cluster, insert={"r": [[-1]]})
         for x in range(20):
             cursor_after(cluster, insert={"r": [[x]]}, delete={"r": [[x - 1]]})
-        eventually(lambda: next(diffs(cursor)).get("merged"), pause=0.5)
+        eventually(lambda: merged_diff(cluster.open("tenant:t", "GET", f"{stream}after={cursor}")), pause=0.5)
         body = {"cursor": cursor} | ({} if is_named else {"queries": ["q", "small"]})
         assert cluster.call("tenant:t", "POST", acks, body)[0] == 204
         for has_floor_passed in False, True:

@@ -33,7 +33,9 @@ def test_a_silent_source_is_named_in_all_that_depends_on_it_until_it_is_written_
         diff = next(event for event in events if event.kind == "diff")
         assert not diff.stale
         for event in events:
-            assert bool(event.stale) == ((event.time - diff.time).total_seconds() >= 2)
+            # The steady time counts too, and is neither read nor rounded together with the time of day.
+            silence = (event.time - diff.time).total_seconds()
+            assert silence > 1.9 if event.stale else silence < 2
             if event.stale:
                 break
 

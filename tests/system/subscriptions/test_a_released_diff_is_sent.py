@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from harness import Cluster, events, eventually, wait_for
+from harness import Cluster, events, eventually, merged_diff, wait_for
 from harness.steps import await_floor, is_served, status
 
 T, S = "tenant:t", "/v1/subscriptions/s"
@@ -58,8 +58,9 @@ def insert(cluster, *bounds):
     return sorted(row[1:] for row in rows)
 
 
-def read(cluster, target=f"{S}/events?after=acked"):
-    with cluster.open(T, "GET", target) as response:
+def read(cluster):
+    with cluster.open(T, "GET", f"{S}/events?after=acked") as response:
+        assert response.status == 200, response.read()
         yield from (event for kind, _, event in events(response) if kind in ("diff", "waiting", "error"))
 
 
@@ -69,7 +70,7 @@ def test_a_released_diff_is_sent_after_the_whole_history_has_been_replaced():
     with Cluster({"network.toml": network, "s.dl": ".decl e(t: symbol, x: symbol)"}, "--replicas", 1) as cluster:
 
         def await_trimming(cursor):
-            eventually(lambda: next(read(cluster, f"/v1/watch?queries=q&after={cursor}")).get("merged"), pause=0.5)
+            eventually(lambda: merged_diff(cluster.open(T, "GET", f"/v1/watch?queries=q&after={cursor}")), pause=0.5)
 
         cursor = subscribe(cluster)
         first = insert(cluster, 20_000)
