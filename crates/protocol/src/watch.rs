@@ -58,6 +58,8 @@ pub enum Request {
     Subscribe(WatchId, Subscription),
     /// Gives a watch more credit: the [`Piece::weight`] of what its client has taken.
     Credit(WatchId, usize),
+    /// Takes back credit that was lent. Whatever has been spent of that is owed.
+    Recall(WatchId, usize),
     /// Ends a watch. Replies that are under way still arrive.
     Cancel(WatchId),
     /// Asks for a [`Reply::Probed`] at once.
@@ -85,7 +87,7 @@ pub struct Subscription {
     /// How often its client wants progress. Watermarks come several times as often.
     pub progress: Duration,
     /// The first credit. A piece is sent while any credit is left, so the last one may overdraw it.
-    pub credit: usize,
+    pub credit: isize,
     /// A piece may be this large however little credit is left.
     pub min_piece_bytes: usize,
     /// Whether the gateway has room to hold a coded chunk for it. If not, it is sent only plain rows.

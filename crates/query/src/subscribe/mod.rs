@@ -100,21 +100,23 @@ impl Watches {
             Request::Probe => self.probes.push(link),
             Request::Subscribe(id, subscription) => self.defer(key(id), subscription.known, subscription),
             Request::Cancel(id) => self.remove(key(id), tenants),
-            Request::Credit(id, bytes) => {
-                let key = key(id);
-                // It is for pieces of the gateway's previous subscription, which this one's first credit has left out.
-                if let Some((_, subscription)) = self.pending.get_mut(&key) {
-                    subscription.credit += bytes;
-                }
-                let Some(watch) = self.watches.get_mut(&key) else { return Ok(()) };
-                let was_spent = watch.credit <= 0;
-                watch.credit += bytes as isize;
-                if was_spent {
-                    self.schedule(key);
-                }
-            }
+            Request::Credit(id, bytes) => self.add_credit(key(id), bytes as isize),
+            Request::Recall(id, bytes) => self.add_credit(key(id), -(bytes as isize)),
         }
         Ok(())
+    }
+
+    fn add_credit(&mut self, key: WatchKey, bytes: isize) {
+        // It is for pieces of the gateway's previous subscription, which this one's first credit has left out.
+        if let Some((_, subscription)) = self.pending.get_mut(&key) {
+            subscription.credit += bytes;
+        }
+        let Some(watch) = self.watches.get_mut(&key) else { return };
+        let was_spent = watch.credit <= 0;
+        watch.credit += bytes;
+        if was_spent {
+            self.schedule(key);
+        }
     }
 
     /// Sends a heartbeat to every gateway.

@@ -176,7 +176,7 @@ impl Watch {
         let mut watch = Box::new(Watch {
             tenant,
             queries: subscription.queries.as_slice().into(),
-            credit: subscription.credit as isize,
+            credit: subscription.credit,
             is_current: false,
             is_scheduled: false,
             is_listed: false,
