@@ -3,7 +3,7 @@
 from harness import Cluster, events
 
 COLUMNS = "t: symbol, a: symbol, b: symbol, n: number"
-# A tenant's first 8 streams have a large window, the next 64 take its `memory`, and the others have a tiny one.
+# A tenant's first 8 streams have a large window, the next 60 take its `memory`, and the others have a tiny one.
 STREAMS = 8 + 64 + 2
 NETWORK = """
 sources.s.schema = "s.dl"

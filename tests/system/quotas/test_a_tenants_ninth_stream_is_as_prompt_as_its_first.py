@@ -67,7 +67,7 @@ def lengthen_the_way(cluster: Cluster) -> multiprocessing.process.BaseProcess:
 @pytest.mark.slow
 @pytest.mark.parametrize(
     "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(1091, match="idle streams")), False],
+    [pytest.param(True, marks=pytest.mark.bug(1091)), False],
     ids=["trigger", "control"],
 )
 def test_a_tenants_ninth_stream_is_as_prompt_as_its_first(trigger: bool, tmp_path: Path) -> None:

@@ -38,6 +38,10 @@ impl SubscriptionHandle {
     pub(super) fn credit(self, io: &mut dyn Io, weight: usize) {
         io.send(self.link, &Request::Credit(self.id, weight));
     }
+
+    pub(super) fn recall(self, io: &mut dyn Io, weight: usize) {
+        io.send(self.link, &Request::Recall(self.id, weight));
+    }
 }
 
 /// What an event on a link means for the watches.

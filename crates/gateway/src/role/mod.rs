@@ -15,6 +15,7 @@ mod cuts;
 mod evaluators;
 mod examinations;
 mod holds;
+pub(crate) mod loans;
 mod profiles;
 mod progress_timers;
 mod request;
@@ -193,7 +194,7 @@ impl Gateway {
     /// Lets a watch go on: its client has used pieces of this weight. It may keep back half of its window. An
     /// examination sends its next part, whatever the weight.
     pub fn credit(&mut self, io: &mut dyn Io, request_id: RequestId, weight: usize) {
-        self.watches.credit(io, request_id, weight);
+        self.watches.credit(io, &self.shared, request_id, weight);
         self.examinations.credit(io, request_id);
     }
 

@@ -254,7 +254,7 @@ pub struct Watch {
     pub notices: bool,
     /// After this long without an event, an advance of the cut is an event too.
     pub progress: Duration,
-    /// The weight of the pieces that may be on their way to the client.
+    /// The weight of the pieces that may be on their way to the client. More is lent to one that keeps up.
     pub window: usize,
 }
 

@@ -20,6 +20,7 @@ use super::{
     QueryRead, Reading, RedirectPolicy, Reply, RequestId, Shared, Watch,
     calls::{self, Purpose},
     evaluators::{EvaluatorEvent, Evaluators},
+    loans::Lender,
     progress_timers::ProgressTimers,
     wait_queue::WaitQueue,
     watch::{Ack, Context, LogPosition, Progress, Wait, WatchEnd, WatchState},
@@ -34,6 +35,7 @@ pub(super) struct Watches {
     waiting_for_cuts: WaitQueue<LogPosition>,
     deadlines: WaitQueue<Instant>,
     progress: ProgressTimers,
+    lender: Lender,
     /// The latest cut, at the last poll.
     latest: Option<Cut>,
     /// The floor then.
@@ -49,6 +51,7 @@ impl Watches {
             waiting_for_cuts: WaitQueue::new(),
             deadlines: WaitQueue::new(),
             progress: ProgressTimers::new(),
+            lender: Lender::default(),
             latest: None,
             floor: Cut(0),
         }
@@ -81,9 +84,9 @@ impl Watches {
         self.watches.insert(request_id, Box::new(WatchState::for_ack(context, request_id, ack)));
     }
 
-    pub(super) fn credit(&mut self, io: &mut dyn Io, request_id: RequestId, weight: usize) {
+    pub(super) fn credit(&mut self, io: &mut dyn Io, shared: &Shared, request_id: RequestId, weight: usize) {
         if let Some(watch) = self.watches.get_mut(&request_id) {
-            watch.credit(io, weight);
+            watch.credit(io, weight, &mut self.lender, &shared.catalog.network().quotas);
         }
     }
 
@@ -95,6 +98,7 @@ impl Watches {
     ) -> Option<Box<WatchState>> {
         let mut watch = self.watches.swap_remove(&request_id)?;
         watch.unsubscribe(io, &mut self.evaluators);
+        self.lender.settle(&watch.request.tenant, &mut watch.loan);
         watch.subscription().into_iter().for_each(|name| shared.subscription_changes.remove(name, request_id));
         self.waiting_for_cuts.set(request_id, None);
         self.deadlines.set(request_id, None);
@@ -238,13 +242,16 @@ impl Watches {
                 Progress::NoneKnown => self.progress.await_watermark(request_id),
             }
         }
+        while let Some(request_id) = self.lender.pop(io.now()) {
+            self.watches.get_mut(&request_id).into_iter().for_each(|watch| watch.review_loan(io, &mut self.lender));
+        }
         for (number, name) in shared.subscription_lookups.poll(|reader| self.watches.contains_key(reader)) {
             let lookup = log::Request::Subscriptions(Question::Lookup(name));
             shared.call(io, RequestId(u64::MAX), Purpose::Record(number), lookup);
         }
         let next = self.progress.next(self.watches.len()).min(self.deadlines.first().unwrap_or(Instant::NEVER));
         let latest = shared.cuts.follower.epoch().zip(shared.cuts.follower.latest());
-        self.evaluators.poll(io, latest).min(next)
+        self.evaluators.poll(io, latest).min(next).min(self.lender.deadline())
     }
 
     /// Has a watch go as far as it can, if it still exists.

@@ -2,6 +2,7 @@
 
 mod api;
 mod cursors;
+mod loans;
 mod replay;
 mod role;
 mod server;
@@ -27,6 +28,7 @@ fn plan() -> (Arc<Network>, Layout) {
         quotas.forgetful.history = '1KiB'
         quotas.frugal.saved_answers = '1KiB'
         quotas.heady.memory = '256KiB'
+        quotas.modest.memory = '64MiB'
         quotas.verbose.memory = '4MiB'";
     let definition = Definition::new(network, [("schema.dl", ".decl item(tenant: symbol, n: number)")]);
     let network = Network::check(&definition).unwrap();

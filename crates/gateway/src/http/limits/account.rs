@@ -14,13 +14,17 @@ use super::{
     Capacity, max_connections,
     rate::{READ_BYTES, REQUEST_BYTES, RateLimiter},
 };
-use crate::{QuotaShare, Refusal, http::request_token, quota_counter::QuotaCounter};
+use crate::{
+    QuotaShare, Refusal,
+    http::request_token,
+    quota_counter::QuotaCounter,
+    role::loans::{LARGE_WINDOW_BYTES, allowance},
+};
 
-/// A large window keeps a lone reader of a large event busy. A small one bounds what thousands that are not read hold.
-const LARGE_WINDOW_BYTES: usize = 1 << 20;
+/// A small window bounds what thousands that are not read hold. The role [lends](crate::role::loans) more to those that are.
 const SMALL_WINDOW_BYTES: usize = 64 << 10;
 const TINY_WINDOW_BYTES: usize = 4 << 10;
-/// How many of a subject's streams have a large window, and how many of its other responses.
+/// How many of a subject's streams have a large window from the start, and how many of its other responses.
 const LARGE_STREAM_WINDOWS: usize = 8;
 const LARGE_READ_WINDOWS: usize = 2;
 /// How many of its connections may have grown their buffers before each counts like a small window.
@@ -73,12 +77,12 @@ impl Accounts {
                 &account.connections,
                 &account.streams,
                 &account.watched_queries,
-                &account.stream_windows.small,
                 &account.read_windows.small,
                 &account.grown_buffers.small,
             ] {
                 counter.set_limit(quotas);
             }
+            account.stream_windows.small.set_limit(without_loans(quotas));
             account.requests.set_rate(quotas.requests);
         }
     }
@@ -116,7 +120,7 @@ impl Accounts {
             requests: RateLimiter::new(quotas.requests),
             small_bodies: Semaphore::new(small_bytes).into(),
             large_bodies: Semaphore::new(self.source_body_bytes),
-            stream_windows: Windows::new(LARGE_STREAM_WINDOWS, quotas),
+            stream_windows: Windows::new(LARGE_STREAM_WINDOWS, without_loans(quotas)),
             read_windows: Windows::new(LARGE_READ_WINDOWS, quotas),
             grown_buffers: Windows::new(FREE_GROWN_BUFFERS, quotas),
             page_fetches: Semaphore::new(PAGE_FETCHES).into(),
@@ -253,6 +257,10 @@ impl Account {
         };
         tokio::task::spawn_blocking(job).await.expect("a panic ends the process")
     }
+}
+
+fn without_loans(quotas: Quotas) -> Quotas {
+    Quotas { memory: quotas.memory - allowance(quotas), ..quotas }
 }
 
 fn too_many_responses(exceeded: QuotaExceeded) -> Refusal {
@@ -394,7 +402,7 @@ mod tests {
         accounts.set_quotas(&table);
         let mal = account(&accounts, "tenant:mal");
         let streams = Vec::from_iter((0..100).map(|_| mal.admit_stream(1).unwrap()));
-        assert_eq!(streams.iter().filter(|window| window.bytes > TINY_WINDOW_BYTES).count(), LARGE_STREAM_WINDOWS + 10);
+        assert_eq!(streams.iter().filter(|window| window.bytes > TINY_WINDOW_BYTES).count(), LARGE_STREAM_WINDOWS + 9);
 
         let mut unsent = Vec::from_iter((0..LARGE_READ_WINDOWS + 10).map(|_| mal.page_window().unwrap().frame("text")));
         assert_eq!(mal.page_window().err().unwrap().limit, Some("memory"));

@@ -32,7 +32,7 @@ use cutwater_protocol::{
     watch::{Start, Subscription},
 };
 use cutwater_runtime::{Instant, Io, NodeId};
-use cutwater_topology::{Publisher, RevisionId, Shard, SourceId, ViewId};
+use cutwater_topology::{Publisher, QuotaTable, RevisionId, Shard, SourceId, ViewId};
 
 pub(super) use self::acknowledge::{Ack, AckTarget};
 pub use self::read::QueryRead;
@@ -40,6 +40,7 @@ use self::{behind::BehindState, read::ReadState, reader::Reader, snapshots::Snap
 use super::{
     Reading, RequestId, Shared, Watch, WatchStart,
     evaluators::{Evaluators, FailoverReason, SubscriptionHandle},
+    loans::{Lender, Loan},
 };
 use crate::Refusal;
 
@@ -150,6 +151,7 @@ pub(super) struct WatchState {
     outstanding: usize,
     /// How much of that is progress, for which the evaluator has used no credit.
     outstanding_progress: usize,
+    pub(super) loan: Loan,
     /// Whether it has a timer for progress.
     has_timer: bool,
     /// Whether the client has had [`Reply::Opened`].
@@ -194,6 +196,7 @@ impl WatchState {
             ack: None,
             behind: (request.partial_ok && request.tenant == Shard::OPERATOR)
                 .then(|| BehindState::new(Default::default())),
+            loan: Loan::none(request.window),
             request_id,
             request,
             stage: Stage::LookingUp,
@@ -233,14 +236,29 @@ impl WatchState {
         !self.inbox.is_empty()
     }
 
-    pub(super) fn credit(&mut self, io: &mut dyn Io, weight: usize) {
+    pub(super) fn credit(&mut self, io: &mut dyn Io, weight: usize, lender: &mut Lender, quotas: &QuotaTable) {
         self.outstanding -= weight;
         let of_progress = weight.min(self.outstanding_progress);
         self.outstanding_progress -= of_progress;
         if let Stage::Subscribed { handle: Some(handle), .. } = self.stage
             && weight > of_progress
         {
-            handle.credit(io, weight - of_progress);
+            let (tenant, taken) = (&*self.request.tenant, weight - of_progress);
+            let borrower = (self.request_id, tenant, &mut self.loan);
+            let lent = lender.on_taken(io.now(), borrower, [taken, self.outstanding], || quotas.of(tenant));
+            handle.credit(io, taken + lent);
+        }
+    }
+
+    /// The term of its loan has ended.
+    pub(super) fn review_loan(&mut self, io: &mut dyn Io, lender: &mut Lender) {
+        let weight = |reply: &_| if let watch::Reply::Piece(_, piece) = reply { piece.weight() } else { 0 };
+        let unread = self.outstanding + self.inbox.iter().map(weight).sum::<usize>();
+        let recalled = lender.review(io.now(), (self.request_id, &self.request.tenant, &mut self.loan), unread);
+        if let Stage::Subscribed { handle: Some(handle), .. } = self.stage
+            && recalled > 0
+        {
+            handle.recall(io, recalled);
         }
     }
 
@@ -415,7 +433,7 @@ impl WatchState {
             not_before,
             start: if self.start == Start::Answer && !may_wait { Start::StaleAnswer } else { self.start },
             progress: self.progress_interval(),
-            credit: self.request.window.saturating_sub(self.outstanding),
+            credit: (self.request.window + self.loan.bytes) as isize - self.outstanding as isize,
             min_piece_bytes: MIN_PIECE_BYTES,
             takes_chunks: self.request.window >= cutwater_rows::WATCH_CHUNK_BYTES,
             span: self.reader.as_ref().map(|reader| reader.span.clone().into()),
