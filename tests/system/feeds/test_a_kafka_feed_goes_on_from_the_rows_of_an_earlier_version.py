@@ -21,6 +21,11 @@ def wrapped(**fields):
     return {"schema": {"type": "struct", "fields": schemas}, "payload": fields}
 
 
+def with_added_column():
+    wide = network("item(id: number, exposed: number)")
+    return wide | {"network.toml": wide["network.toml"].replace("keys.", "defaults.item.exposed = 0\nkeys.")}
+
+
 def write_as_earlier(cluster, row, seq=1):
     topic = {"relation": "item", "id": "MDEyMzQ1Njc4OWFiY2RlZg", "offsets": [1]}
     checkpoint = json.dumps({"cluster": "cluster", "topics": {"item": topic}})
@@ -79,8 +84,7 @@ def test_decimals_that_become_what_they_did_cause_no_snapshot():
 @pytest.mark.parametrize("filler", ["earlier", "unasked"])
 def test_a_column_that_a_restore_has_undone_is_filled_again(filler):
     """The column is filled by a snapshot of 0.8.0, or by one that another `--null` causes."""
-    kafka, wide = Kafka(1), network("item(id: number, exposed: number)")
-    wide["network.toml"] = wide["network.toml"].replace("keys.", "defaults.item.exposed = 0\nkeys.")
+    kafka = Kafka(1)
     kafka.send(None, {"id": 1, "exposed": 1})
     with Cluster(network("item(id: number)")) as cluster:
         if filler == "earlier":
@@ -89,7 +93,7 @@ def test_a_column_that_a_restore_has_undone_is_filled_again(filler):
             with KafkaFeed(cluster, "--null", "item.id=-1") as feed:
                 feed.await_rows(cluster, "item", [(1,)])
         run(cluster, "backup", cluster.folder / "backup")
-        apply(cluster, wide)
+        apply(cluster, with_added_column())
         if filler == "earlier":
             write_as_earlier(cluster, [1, 1], seq=2)
         else:
@@ -104,3 +108,45 @@ def test_a_column_that_a_restore_has_undone_is_filled_again(filler):
             apply(cluster)
 
             feed.await_rows(cluster, "item", [(1, 1), (2, 1)])
+
+
+@pytest.mark.bug(1177)
+@pytest.mark.parametrize("start", [0, 1], ids=["whole", "expired"])
+def test_a_restore_to_just_before_an_earlier_version_filled_a_column_is_noticed(start):
+    kafka = Kafka(1)
+    kafka.send(None, {"id": 1, "exposed": 1})
+    kafka.start = start
+    with Cluster(network("item(id: number)")) as cluster:
+        write_as_earlier(cluster, [1])
+        apply(cluster, with_added_column())
+        run(cluster, "backup", cluster.folder / "backup")
+        write_as_earlier(cluster, [1, 1], seq=2)
+        with KafkaFeed(cluster) as feed:
+            kafka.send(None, {"id": 2, "exposed": 1})
+            feed.await_rows(cluster, "item", [(1, 1), (2, 1)])
+
+            cluster.restore(cluster.folder / "backup")
+
+            if start:
+                assert wait_for(feed.has_stopped) and "filled a column" in feed.error()
+            else:
+                feed.await_rows(cluster, "item", [(1, 1), (2, 1)])
+
+
+def test_a_restore_to_after_the_upgrade_causes_no_snapshot():
+    kafka = Kafka(1)
+    for id in 1, 2:
+        kafka.send(None, {"id": id, "exposed": 1})
+    kafka.start = 1
+    with Cluster(with_added_column()) as cluster:
+        write_as_earlier(cluster, [1, 1])
+        with KafkaFeed(cluster) as feed:
+            feed.await_rows(cluster, "item", [(1, 1), (2, 1)])
+        run(cluster, "backup", cluster.folder / "backup")
+        with KafkaFeed(cluster) as feed:
+            kafka.send(None, {"id": 3, "exposed": 1})
+            feed.await_rows(cluster, "item", [(1, 1), (2, 1), (3, 1)])
+
+            cluster.restore(cluster.folder / "backup")
+
+            feed.await_rows(cluster, "item", [(1, 1), (2, 1), (3, 1)])

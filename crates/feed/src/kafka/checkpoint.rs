@@ -29,6 +29,9 @@ pub(super) struct Checkpoint {
     /// There is none if the latest snapshot was taken by version 0.8.0 or an earlier one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) origin: Option<Origin>,
+    /// Whether a later version has gone on from such a snapshot. No other without an origin can have followed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) adopted: bool,
     topics: BTreeMap<String, TopicOffsets>,
 }
 
@@ -122,6 +125,7 @@ impl Checkpoint {
         Checkpoint {
             cluster,
             origin: None,
+            adopted: false,
             topics: topics.iter().map(|(name, topic)| (name.clone(), unread(topic))).collect(),
         }
     }
@@ -189,14 +193,15 @@ impl Checkpoint {
         serde_json::to_string(&packed).expect("only strings are keys")
     }
 
-    /// The oldest witnesses go first, then the last of topics that have an id, then leases, which will count as lapsed,
+    /// The oldest witnesses go first, then `adopted`, then the last of topics that have an id, then leases, which will count as lapsed,
     /// and then what is known of keys and nulls, which will be taken on trust. The origin goes only if the offsets alone
     /// fill the checkpoint, and its snapshot will then count as undone.
     fn shorten(&mut self) -> Option<()> {
         let most = self.topics.values_mut().map(|topic| &mut topic.earlier).max_by_key(|earlier| earlier.len())?;
         if !most.is_empty() {
             most.drain(..most.len().div_ceil(8));
-        } else if self.topics.values_mut().filter(|it| it.id.is_some()).find_map(|it| it.witness.take()).is_none()
+        } else if !std::mem::take(&mut self.adopted)
+            && self.topics.values_mut().filter(|it| it.id.is_some()).find_map(|it| it.witness.take()).is_none()
             && self.topics.values_mut().find_map(|topic| topic.lease.take()).is_none()
         {
             match self.topics.values_mut().find(|it| !it.spelling.is_empty() || !it.nulls.is_empty() || it.skipped) {

@@ -90,7 +90,7 @@ pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infall
     loop {
         let mut sink = Sink::open_for_feed(client, source, &relations, || true)?;
         let Ok(narrowed) = Relation::narrow(sink.relations(), &relations, &mut widths) else {
-            (client, attempts.has_lost_column) = (sink.close()?, true);
+            (client, attempts.is_rewound) = (sink.close()?, true);
             while let Err(lost) = Relation::narrow(&Relation::list(&client, source)?, &relations, &mut widths) {
                 tracing::warn!("{lost}");
                 thread::sleep(CHECK_INTERVAL);
@@ -118,9 +118,11 @@ pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infall
             is_doubt || !error.is::<Lapsed>(),
             "{error}; make that longer than a snapshot takes, and then {RESNAPSHOT}"
         );
-        if !reads_again && !matches!(error.downcast_ref(), Some(SinkError::Rewound)) {
+        let is_rewound = matches!(error.downcast_ref(), Some(SinkError::Rewound));
+        if !reads_again && !is_rewound {
             return Err(error);
         }
+        attempts.is_rewound |= is_rewound;
         tracing::warn!("beginning again: {error}");
         (attempts.doubt, has_begun) = (needs_snapshot.then(|| error.to_string()), true);
     }

@@ -40,8 +40,8 @@ pub(super) struct Attempts {
     pub(super) is_snapshot_ordered: bool,
     /// That of the latest snapshot that the source is known to have had.
     pub(super) origin: Origin,
-    /// Whether a restore has undone a column since the latest snapshot.
-    pub(super) has_lost_column: bool,
+    /// Whether it has seen a restore since the latest snapshot.
+    pub(super) is_rewound: bool,
     /// Why the latest attempt has ended, if that needs a snapshot and the checkpoint does not show it.
     pub(super) doubt: Option<String>,
 }
@@ -85,12 +85,14 @@ impl Attempts {
         if self.origin != Origin::default() && origin != Some(self.origin) {
             return Ok(Start::Snapshot(Some(anyhow!("a restore has undone the latest snapshot"))));
         }
-        if self.has_lost_column && origin.is_none() {
-            let why = anyhow!("a restore has undone a column, which a snapshot of an earlier version may have filled");
-            return Ok(Start::Snapshot(Some(why)));
-        }
         self.origin = origin.unwrap_or_default();
         let mut stored = unread.resumed(text)?;
+        let may_have_gained_column = |topic: &Topic| topic.relation.columns.iter().any(|it| it.default.is_some());
+        if self.is_rewound && origin.is_none() && !stored.adopted && topics.values().any(may_have_gained_column) {
+            let why = anyhow!("a restore may have undone a snapshot by which an earlier version filled a column");
+            return Ok(Start::Snapshot(Some(why)));
+        }
+        stored.adopted = origin.is_none();
         let mut doubt = stored.adopt_options(topics).err().or(self.doubt.clone().map(Error::msg));
         for name in topics.keys() {
             let (description, known) = (brokers.describe(name)?, stored.topic(name));
