@@ -27,5 +27,7 @@ Only the last was built.
 - Leases, and the age of a subscription that has acknowledged nothing. Those compare two readings of a clock, which do not stand still. A lease is safe by its number.
 - The histogram of diffs' delays, which leaves out cuts whose time lies ahead.
 
+Since [bug 1187](bugs/bug-1187-a-restore-at-a-time-that-stood.md), `time` creeps where it stood still. It measures no more than it did.
+
 ## The cost
 11 bytes in each entry of the cut log, and a second number in the row of its stream.

@@ -34,6 +34,13 @@ impl Clocks {
     }
 }
 
+/// The time of a cut for which the clock is not past the last cut's, as after it was set back. Each is given with its steady time.
+///
+/// It is a millisecond later, so that a time still names one cut. But it gains only one in every two, so the clock catches up.
+pub(crate) fn creep([last, last_steady]: [u64; 2], [clock, steady]: [u64; 2]) -> Option<u64> {
+    (clock <= last && steady / 2 > last_steady / 2).then_some(last + 1)
+}
+
 fn advanced((time, then): (u64, Instant), now: Instant) -> u64 {
     time + (now - then).as_millis() as u64
 }
@@ -41,4 +48,21 @@ fn advanced((time, then): (u64, Instant), now: Instant) -> u64 {
 /// This server's clock, in milliseconds since 1970.
 pub fn own_clock(io: &dyn Io) -> u64 {
     io.wall_clock().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_that_was_set_back_catches_up_with_the_time_however_many_cuts_there_are() {
+        for cuts_per_millisecond in [1, 5] {
+            let mut last = [100, 0];
+            for now in (1..=201).flat_map(|now| vec![now; cuts_per_millisecond]) {
+                last = [creep(last, [now, now]).unwrap_or(now).max(last[0]), now];
+            }
+            assert_eq!(last[0], 201);
+        }
+        assert_eq!(creep([100, 0], [10, 2]), Some(101));
+    }
 }

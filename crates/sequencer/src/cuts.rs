@@ -26,7 +26,7 @@ use crate::Expectations;
 pub struct CutEntry {
     /// What it is the first of.
     pub begins: Begins,
-    /// The leader's clock, in milliseconds since 1970.
+    /// The leader's clock, in milliseconds since 1970, unless that is given as `clock`.
     pub time: u64,
     /// The slots of some logs, each with an entry of it that is committed.
     pub heads: Vec<(usize, Head)>,
@@ -49,6 +49,9 @@ pub struct CutEntry {
     /// The leader's [stopwatch](crate::stopwatch). A cluster's first cut has none, nor has any before format 13.
     #[serde(default)]
     pub steady: Option<u64>,
+    /// The leader's clock, if the `time` has crept on ahead of that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock: Option<u64>,
 }
 
 /// What a cut is the first of.
@@ -285,7 +288,7 @@ impl Cuts {
 
     fn advance_steady(&mut self, entry: &CutEntry) {
         if let Some(steady) = entry.steady {
-            (self.logged_steady, self.clock) = (Some(steady.max(self.steady())), Some(entry.time));
+            (self.logged_steady, self.clock) = (Some(steady.max(self.steady())), entry.clock.or(Some(entry.time)));
         }
     }
 

@@ -84,6 +84,7 @@ pub struct Sequencer {
     proposed: EntryId,
     proposed_heads: Vec<Head>,
     proposed_time: u64,
+    proposed_steady: u64,
     proposed_catalog: u64,
     /// Whether the last ordinary one took a tenant back.
     follows_return: bool,
@@ -110,6 +111,7 @@ impl Sequencer {
             proposed: EntryId::default(),
             proposed_heads: Vec::new(),
             proposed_time: 0,
+            proposed_steady: 0,
             proposed_catalog: 0,
             follows_return: false,
             ordinary: VecDeque::new(),
@@ -220,8 +222,9 @@ impl Sequencer {
     ) -> CutEntry {
         let has_branch = cuts.has_branch_of(term);
         assert!(has_branch || self.in_flight(cuts, term) == 0, "an epoch or a term begins once");
-        let (mut time, mut steady) = (self.clocks.time(io.now(), own_clock(io)), self.stopwatch.read(io.now()));
+        let CutEntry { mut time, mut steady, clock, .. } = self.timed_entry(io, cuts, term);
         if cuts.epoch.is_none() || self.must_end_epoch(cuts) {
+            let time = clock.unwrap_or(time);
             return CutEntry { begins: Begins::Epoch(io.random()), time, steady, ..CutEntry::default() };
         }
         assert!((cuts.floor..=cuts.cut).contains(&floor), "the floor rises, and only to a cut that has been taken");
@@ -248,7 +251,19 @@ impl Sequencer {
             marks_11: cuts.first_in_11.is_none(),
             marks_13: cuts.first_in_13.is_none(),
             steady,
+            clock,
         }
+    }
+
+    /// An entry with nothing but the times of the next cut.
+    fn timed_entry(&self, io: &dyn Io, cuts: &Cuts, term: u64) -> CutEntry {
+        let (clock, steady) = (self.clocks.time(io.now(), own_clock(io)), self.stopwatch.read(io.now()));
+        let last = match self.in_flight(cuts, term) {
+            0 => [cuts.time, cuts.steady()],
+            _ => [cuts.time.max(self.proposed_time), self.proposed_steady],
+        };
+        let crept = steady.and_then(|steady| clocks::creep(last, [clock, steady]));
+        CutEntry { time: crept.unwrap_or(clock), clock: crept.and(Some(clock)), steady, ..CutEntry::default() }
     }
 
     /// It has been proposed, as the entry with this id.
@@ -282,8 +297,7 @@ impl Sequencer {
             if io.now() < self.stops.due() {
                 return self.stops.due();
             }
-            let time = self.clocks.time(io.now(), own_clock(io));
-            let mut entry = CutEntry { time, steady: self.stopwatch.read(io.now()), ..CutEntry::default() };
+            let mut entry = self.timed_entry(io, cuts, term);
             // Rules may read the time in seconds, so a new second gets a cut of its own before one that names a cause.
             if note.is_none() || entry.time / 1000 <= cuts.time.max(self.proposed_time) / 1000 {
                 if let Some(note) = note {
@@ -311,6 +325,7 @@ impl Sequencer {
             self.proposed_catalog = version;
         }
         self.proposed_time = self.proposed_time.max(entry.time);
+        self.proposed_steady = entry.steady.unwrap_or_default();
         self.proposed_heads.resize(self.observed.len(), Head::default());
         entry.heads.iter().for_each(|&(slot, head)| self.proposed_heads[slot] = head);
     }

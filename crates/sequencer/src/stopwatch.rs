@@ -1,6 +1,6 @@
 //! The *steady time* of a cut: a count of milliseconds that goes by the monotonic clock of the cut log's leader.
 //!
-//! A cut's `time` leaps when the clocks are set forward, and stands still once they are set back. So it only says when something
+//! A cut's `time` leaps when the clocks are set forward, and only creeps once they are set back. So it only says when something
 //! happened. How long something has lasted is the difference of two steady times. Those are in the log, so all nodes agree on them.
 //!
 //! A leader counts on from the last cut that it has followed. So an election counts, and a time in which it did not run does not.

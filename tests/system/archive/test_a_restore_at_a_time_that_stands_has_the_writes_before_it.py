@@ -1,10 +1,12 @@
-"""While the cuts' time stands, `restore --at` that time has all writes before it, or is refused.
+"""While the clocks are behind the cuts' time, `restore --at` that time has all writes before it, or is refused.
 
-The clocks are ahead for a moment and corrected, so all cuts have one time for a while. The archiver is paused. Ten
+The clocks are ahead for a moment and corrected, so the cuts' time all but stands. The archiver is paused. Ten
 writes are confirmed, and the operator restores the time that `status` shows after them. In the control no clock is
 set.
 """
 
+import json
+import os
 import signal
 
 import pytest
@@ -39,3 +41,29 @@ def test_a_restore_at_a_time_that_stands_has_the_writes_before_it(trigger, monke
             with new:
                 rows = new.ok("operator", "GET", "/v1/relations/s/blob")["rows"]
             assert len(rows) == 11, f"the restore has succeeded with {rows}: {done.stdout}"
+
+
+@pytest.mark.bug(1187)
+def test_an_archive_that_ends_just_as_the_clocks_are_set_back_has_not_reached_a_later_cuts_time(monkeypatch):
+    """It is read after that time has passed again."""
+    clock = FastClock(cluster := Cluster(BLOBS), monkeypatch)
+    with cluster:
+        archive = Archive(cluster)
+        archive.stop(archive.start())
+        earlier = len(archive.records())
+        clock.leap()
+        await_more_cuts(cluster)
+        archiver = archive.start()
+        eventually(lambda: len(archive.records()) > earlier)
+        archiver.process.kill()
+        archiver.process.wait()
+        for record in archive.records()[earlier + 1 :]:
+            record.unlink()
+        cluster.write("s", insert={"blob": [["unarchived"]]})
+        await_more_cuts(cluster)
+
+        (later := cluster.folder / "later").write_bytes(bytes(8000))
+        archive.environment = {"LD_PRELOAD": os.environ["LD_PRELOAD"], "AHEAD": str(later)}
+        done = archive.try_restore("--at", status(cluster)["time"])
+        assert "has nothing after" in done.stderr, f"the restore has succeeded: {done.stdout}"
+        assert archive.try_restore("--at", json.loads(archive.try_restore().stdout)["time"]).returncode == 0

@@ -265,6 +265,7 @@ fn cuts(format: u32) -> Vec<CutEntry> {
             marks_11: false,
             marks_13: false,
             steady: None,
+            clock: None,
         },
         CutEntry { begins: Begins::Branch(BranchId(u64::MAX - 2)), time: EPOCH.began + 36, ..CutEntry::default() },
         CutEntry { begins: Begins::Failure(ProgramId(300), failure), ..CutEntry::default() },
