@@ -325,7 +325,8 @@ impl Follower {
         let flows = !self.standby && interval < SHORT_TIMEOUT.silence;
         self.short_timeout_until = if flows { now + SHORT_TIMEOUT_LASTS } else { Instant::START };
         let batches_flow = self.standby && interval < NORMAL_TIMEOUT.silence;
-        self.response_expected_until = if flows || batches_flow { now + RESPONSE_EXPECTED } else { Instant::START };
+        self.response_expected_until =
+            if flows || batches_flow { now + RESPONSE_EXPECTED + 2 * self.slack } else { Instant::START };
         if !mid_cut {
             let interval = interval.min(LONGEST_SILENCE);
             self.last_cut = now;
@@ -652,7 +653,7 @@ impl Follower {
     }
 
     fn next_probe(&self, now: Instant) -> Instant {
-        self.end_of_silence().min(self.unresponsive_at(now).max(self.probed + SHORT_TIMEOUT.grace + self.slack))
+        self.end_of_silence().min(self.unresponsive_at(now).max(self.probed + SHORT_TIMEOUT.grace + self.least_slack))
     }
 
     fn timeout(&self, at: Instant) -> Timeout {
