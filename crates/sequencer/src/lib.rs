@@ -164,8 +164,8 @@ impl Sequencer {
     /// has yet to reach.
     pub fn on_report(&mut self, now: Instant, node: NodeId, report: &Report, lag: impl FnOnce(Progress) -> Duration) {
         self.contention.on_report(now, node, report);
-        self.transit.on_report(now, node, report.progress, lag);
-        self.pace.review_lag(now, || self.transit.lag(now));
+        self.transit.on_report(now, node, report, lag);
+        self.pace.review_lag(now, |longest_wait| self.transit.lag(now, longest_wait));
         self.pace.review(now, || self.contention.on_path(now));
         self.pace.review_load(now, || self.contention.load(now));
     }

@@ -59,7 +59,10 @@ const LONGEST_BEAT: Duration = Duration::from_millis(2);
 const SLOWDOWN: u32 = 4;
 /// Under load, so many cuts may be on their way to the evaluators.
 const IN_TRANSIT: u32 = 2;
-/// A lag of so many of the longest intervals is not the cuts' doing. It is that of one overloaded program, and must not slow all others.
+/// The interval by the lag may grow to this even in a small network. Its hosts may be crowded by anything, and evaluators pay for
+/// each tenant in each cut.
+const SLOWEST_BY_LAG: Duration = Duration::from_millis(150);
+/// A wait for a program of so many of the longest intervals is not the cuts' doing. It is overloaded, and must not slow all others.
 const MAX_LAG_INTERVALS: u32 = 4;
 /// The interval by the lag at most doubles in a review, and falls by one part in so many. If it fell at once, the queue would be back.
 const DECAY_PARTS: u32 = 4;
@@ -173,7 +176,7 @@ impl Pace {
     pub(super) fn interval(&self) -> Duration {
         let (shortest, wait) = (*self.bounds.start(), self.reported.least().max(self.own.least()));
         let by_waits = shortest + wait.saturating_sub(shortest) * SLOWDOWN;
-        by_waits.max(self.by_load()).max(self.by_transit).min(*self.bounds.end())
+        by_waits.max(self.by_load()).min(*self.bounds.end()).max(self.by_transit)
     }
 
     /// The interval if no cut waits for CPU.
@@ -211,14 +214,17 @@ impl Pace {
     }
 
     /// The same, for the evaluators' [lag](super::transit::Transit::lag). That is none while at most one cut is on its way.
-    pub(super) fn review_lag(&mut self, now: Instant, lag: impl FnOnce() -> Duration) {
-        let (interval, most) = (self.interval(), *self.bounds.end() * MAX_LAG_INTERVALS);
-        let is_queue = |lag: &Duration| !lag.is_zero() && *lag <= most;
-        let transit = || Some(lag()).filter(is_queue).map_or(Duration::ZERO, |lag| lag + interval);
-        if self.transits.review_if_due(now, transit) {
+    /// `lag` is given the longest wait for a program that counts.
+    pub(super) fn review_lag(&mut self, now: Instant, lag: impl FnOnce(Duration) -> Duration) {
+        let (interval, slowest) = (self.interval(), SLOWEST_BY_LAG.max(*self.bounds.end()));
+        let transit = || match lag(slowest * MAX_LAG_INTERVALS) {
+            Duration::ZERO => Duration::ZERO,
+            lag => lag + interval,
+        };
+        if !self.is_chosen() && self.transits.review_if_due(now, transit) {
             let wanted = (self.transits.least() / IN_TRANSIT).mul_f64(self.load());
             let least = self.by_transit - self.by_transit / DECAY_PARTS;
-            self.by_transit = wanted.min(2 * interval).min(*self.bounds.end()).max(least);
+            self.by_transit = wanted.min(2 * interval).min(slowest).max(least);
         }
     }
 
@@ -313,12 +319,12 @@ mod tests {
     /// The interval in each second, from 16 ms at the start, of a cluster that takes so many cores. The function gives the milliseconds
     /// that a cut takes to the evaluators, by the second and the interval.
     fn with_transit(cores: u64, seconds: u32, transit: impl Fn(u32, u128) -> u128) -> Vec<u128> {
-        let mut pace = Pace::within(Duration::from_millis(16)..=Duration::from_millis(150));
+        let mut pace = Pace::within(Duration::from_millis(16)..=Duration::from_millis(32));
         let second = |second| {
             let (now, interval) = (Instant::START + report::INTERVAL * second, pace.interval().as_millis());
             let lag = (transit(second, interval) / interval).saturating_sub(1) * interval;
             pace.review_load(now, || Duration::from_secs(cores));
-            pace.review_lag(now, || Duration::from_millis(lag as u64));
+            pace.review_lag(now, |_| Duration::from_millis(lag as u64));
             interval
         };
         (0..seconds).map(second).collect()
@@ -330,7 +336,6 @@ mod tests {
         let intervals = with_transit(9, 30, congested);
         assert!(intervals[3..].iter().all(|interval| (30..=64).contains(interval)), "{intervals:?}");
         assert_eq!(with_transit(1, 30, congested), [16; 30], "a light load");
-        assert_eq!(with_transit(9, 30, |_, _| 1000), [16; 30], "one overloaded program");
     }
 
     #[test]

@@ -3,11 +3,12 @@
 //! Cuts queue for more than CPU: for packets, for a disk, or for one busy thread. Whatever the cause, each further cut makes that
 //! queue longer, and reaches nobody sooner.
 //!
-//! An evaluator that stands still shows no queue. It is paused, or waits for a program that is, and fewer cuts would help neither.
+//! An evaluator that stands still shows no queue. It is paused, or waits for a program that is, and fewer cuts would help neither. Nor
+//! does a long wait for a program, which is then overloaded. A long lag of its own is a queue, which fewer cuts shorten.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cutwater_protocol::report::Progress;
+use cutwater_protocol::report::{Progress, Report};
 use cutwater_runtime::{Instant, NodeId};
 use cutwater_topology::{Layout, NodeKind, Shard};
 
@@ -22,6 +23,7 @@ struct Sample {
     at: Instant,
     progress: Progress,
     lag: Duration,
+    is_waiting: bool,
 }
 
 impl Transit {
@@ -36,19 +38,21 @@ impl Transit {
         &mut self,
         now: Instant,
         node: NodeId,
-        progress: Option<Progress>,
+        report: &Report,
         lag: impl FnOnce(Progress) -> Duration,
     ) {
         let Some(last) = self.0.get_mut(&node) else { return };
-        *last = progress.map(|progress| {
+        *last = report.progress.map(|progress| {
             let has_advanced = last.is_some_and(|last| last.progress.cut < progress.cut);
-            Sample { at: now, progress, lag: if has_advanced { lag(progress) } else { Duration::ZERO } }
+            let lag = if has_advanced { lag(progress) } else { Duration::ZERO };
+            Sample { at: now, progress, lag, is_waiting: report.waiting_for.is_some() }
         });
     }
 
     /// The lag that over half of them have. A silent one has none, so one slow shard alone slows no other's cuts.
-    pub(super) fn lag(&self, now: Instant) -> Duration {
-        let lag = |sample: &Option<Sample>| sample.filter(|it| now - it.at < FRESH).map_or(Duration::ZERO, |it| it.lag);
+    pub(super) fn lag(&self, now: Instant, longest_wait: Duration) -> Duration {
+        let counts = |it: &Sample| now - it.at < FRESH && !(it.is_waiting && it.lag > longest_wait);
+        let lag = |sample: &Option<Sample>| sample.filter(counts).map_or(Duration::ZERO, |it| it.lag);
         let mut lags = Vec::from_iter(self.0.values().map(lag));
         lags.sort_unstable();
         lags.get(lags.len().saturating_sub(1) / 2).copied().unwrap_or_default()
@@ -58,25 +62,38 @@ impl Transit {
 #[cfg(test)]
 mod tests {
     use cutwater_protocol::{Cut, Epoch, report::INTERVAL};
+    use cutwater_topology::{ProgramId, Publisher};
 
     use super::*;
 
     /// The lag in milliseconds, some seconds after each evaluator has advanced by so many cuts, and is so many milliseconds behind.
     fn after(seconds: u32, evaluators: &[(u64, u64)]) -> u128 {
+        after_waiting(None, seconds, evaluators)
+    }
+
+    fn after_waiting(waiting_for: Option<Publisher>, seconds: u32, evaluators: &[(u64, u64)]) -> u128 {
         let mut transit = Transit((0..evaluators.len()).map(|node| (NodeId(node), None)).collect());
         for (node, &(advance, lag)) in evaluators.iter().enumerate() {
             for cut in [Cut(7), Cut(7 + advance)] {
                 let progress = Progress { epoch: Epoch { began: 1, nonce: 1 }, cut, needs: cut };
-                transit.on_report(Instant::START, NodeId(node), Some(progress), |_| Duration::from_millis(lag));
+                let report = Report { progress: Some(progress), waiting_for, ..Report::default() };
+                transit.on_report(Instant::START, NodeId(node), &report, |_| Duration::from_millis(lag));
             }
         }
-        transit.lag(Instant::START + INTERVAL * seconds).as_millis()
+        transit.lag(Instant::START + INTERVAL * seconds, Duration::from_millis(600)).as_millis()
     }
 
     #[test]
     fn only_a_lag_that_most_evaluators_share_counts() {
         assert_eq!(after(0, &[(9, 200), (9, 30), (9, 900)]), 200);
         assert_eq!(after(0, &[(9, 0), (9, 900)]), 0);
+    }
+
+    #[test]
+    fn a_long_lag_is_a_queue_only_if_it_is_the_evaluators_own() {
+        let program = Some(Publisher::Program(ProgramId(0)));
+        assert_eq!([500, 1000].map(|lag| after_waiting(program, 0, &[(9, lag)])), [500, 0]);
+        assert_eq!(after(0, &[(9, 1000)]), 1000);
     }
 
     #[test]

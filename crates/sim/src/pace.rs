@@ -15,7 +15,7 @@ use crate::{
 const SECOND: Duration = Duration::from_secs(1);
 const WRITERS: usize = 3;
 
-/// Tells a story of a cluster with one program and `--wait 20ms`, whose pace is 4 ms under load and 16 at the slowest.
+/// Tells a story of a cluster with one program and `--wait 20ms`, whose pace is 4 ms under load.
 fn while_written(has_new_rows: bool, story: impl AsyncFnOnce(&Cluster, &[NodeId])) {
     let cluster = &start(vec![program(PASS_ON, &[SOURCE], false)], 2, 600 * SECOND);
     cluster.wait.set(Duration::from_millis(20));
@@ -55,7 +55,7 @@ fn the_pace_slows_for_a_load_and_further_while_cuts_queue_and_then_comes_back() 
 
         delay(Duration::from_millis(45));
         let queued = cuts_after(cluster, 6).await;
-        assert!((55..=70).contains(&queued), "{queued}");
+        assert!((35..=55).contains(&queued), "{queued}");
 
         delay(Duration::ZERO);
         let drained = cuts_after(cluster, 7).await;
