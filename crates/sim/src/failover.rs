@@ -1,12 +1,22 @@
 //! For how long a write waits for its diff while a node or a zone fails, with a write in every few milliseconds.
 
-use std::{cell::RefCell, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use cutwater_gateway::{Reply, Request, WatchStart};
 use cutwater_protocol::log::{IdempotencyKey, Transaction};
 use cutwater_rows::Sign;
 use cutwater_runtime::{NodeId, simulated::World};
 use cutwater_topology::{Host, Placement, SourceId};
+use tracing::{Event, Subscriber};
+use tracing_subscriber::{
+    Layer, Registry,
+    layer::{Context, SubscriberExt},
+};
 
 use crate::{
     cluster::{Cluster, alongside},
@@ -40,6 +50,11 @@ fn start(seed: u64) -> Cluster {
 
 /// The longest wait of a client of this gateway, in the two seconds after a fault.
 fn longest_wait(cluster: &Cluster, gateway: NodeId, fault: impl FnOnce(&mut World)) -> Duration {
+    longest_wait_during(cluster, gateway, async { fault(&mut cluster.world()) })
+}
+
+/// The same, for faults that take their time.
+fn longest_wait_during(cluster: &Cluster, gateway: NodeId, faults: impl Future<Output = ()>) -> Duration {
     let (unseen, mut longest) = (RefCell::new(Vec::new()), Duration::ZERO);
     let write_for = async |time| {
         let end = cluster.now() + time;
@@ -61,7 +76,7 @@ fn longest_wait(cluster: &Cluster, gateway: NodeId, fault: impl FnOnce(&mut Worl
         let stream = Exchange::at(cluster, gateway, watch("t", WatchStart::Snapshot { at_least: Vec::new() }));
         let story = async {
             write_for(SECOND).await;
-            fault(&mut cluster.world());
+            alongside(faults, write_for(3600 * SECOND)).await;
             write_for(2 * SECOND).await;
             let all_seen = || unseen.borrow().is_empty().then_some(());
             cluster.wait(cluster.now() + 5 * SECOND, all_seen).await.expect("every write has its diff");
@@ -92,7 +107,14 @@ fn assert_within(limit: Duration, waits: Vec<(String, Duration)>) {
     assert!(waits.iter().all(|&(_, wait)| wait <= limit));
 }
 
-fn each_node(fault: fn(&mut World, NodeId)) -> Vec<(String, Duration)> {
+/// The same cluster, whose nodes all queue for cores.
+fn start_crowded(seed: u64) -> Cluster {
+    let cluster = start(seed);
+    cluster.nodes().into_iter().for_each(|node| cluster.world().set_waiting_for_cores(node));
+    cluster
+}
+
+fn each_node(start: fn(u64) -> Cluster, fault: fn(&mut World, NodeId)) -> Vec<(String, Duration)> {
     let wait = |node: NodeId| {
         let cluster = &start(node.0 as u64);
         let gateway = cluster.gateways().into_iter().find(|&gateway| gateway != node).unwrap();
@@ -103,16 +125,15 @@ fn each_node(fault: fn(&mut World, NodeId)) -> Vec<(String, Duration)> {
 
 #[test]
 fn no_diff_takes_over_250_ms_when_a_node_is_killed() {
-    assert_within(SECOND / 4, each_node(World::kill));
+    assert_within(SECOND / 4, each_node(start, World::kill));
 }
 
 #[test]
 fn no_diff_takes_over_250_ms_when_a_node_is_paused() {
-    assert_within(SECOND / 4, each_node(World::pause));
+    assert_within(SECOND / 4, each_node(start, World::pause));
 }
 
-#[test]
-fn no_diff_takes_over_500_ms_when_a_zone_is_cut_off() {
+fn each_zone(start: fn(u64) -> Cluster) -> Vec<(String, Duration)> {
     let wait = |index| {
         let (cluster, zone) = (&start(index), format!("z{}", index % 3));
         let inside =
@@ -120,7 +141,61 @@ fn no_diff_takes_over_500_ms_when_a_zone_is_cut_off() {
         let gateway = cluster.gateways().into_iter().find(|gateway| !inside.contains(gateway)).unwrap();
         (zone, longest_wait(cluster, gateway, |world| world.isolate(&inside)))
     };
-    assert_within(SECOND / 2, (0..6).map(wait).collect());
+    (0..6).map(wait).collect()
+}
+
+#[test]
+fn no_diff_takes_over_500_ms_when_a_zone_is_cut_off() {
+    assert_within(SECOND / 2, each_zone(start));
+}
+
+#[test]
+fn crowded_hosts_add_nothing_to_the_wait_after_a_kill() {
+    assert_within(SECOND / 4, each_node(start_crowded, World::kill));
+}
+
+#[test]
+fn crowded_hosts_add_at_most_500_ms_to_the_wait_after_a_pause() {
+    assert_within(SECOND / 4 + SECOND / 2, each_node(start_crowded, World::pause));
+}
+
+#[test]
+fn crowded_hosts_add_at_most_500_ms_to_the_wait_when_a_zone_is_cut_off() {
+    assert_within(SECOND / 2 + SECOND / 2, each_zone(start_crowded));
+}
+
+/// Collects the changes of copy and of leader that are logged.
+#[derive(Clone, Default)]
+struct Alarms(Arc<Mutex<BTreeSet<&'static str>>>);
+
+impl<S: Subscriber> Layer<S> for Alarms {
+    fn on_event(&self, event: &Event, _: Context<S>) {
+        let line = format!("{event:?}");
+        let kinds = ["a reader changes copy", "watches change copy", "the leader is slow"];
+        self.0.lock().unwrap().extend(kinds.into_iter().filter(|kind| line.contains(kind)));
+    }
+}
+
+/// The kinds of alarm that there are while one node after another stands still for 400 ms.
+fn alarms_at_stalls(cluster: &Cluster) -> Vec<&'static str> {
+    let (alarms, gateway) = (Alarms::default(), cluster.gateways()[0]);
+    let stalls = async {
+        let _guard = tracing::subscriber::set_default(Registry::default().with(alarms.clone()));
+        for node in cluster.nodes() {
+            cluster.world().pause(node);
+            cluster.sleep(SECOND * 2 / 5).await;
+            cluster.world().resume(node);
+            cluster.sleep(SECOND * 3 / 5).await;
+        }
+    };
+    longest_wait_during(cluster, gateway, stalls);
+    Vec::from_iter(alarms.0.lock().unwrap().clone())
+}
+
+#[test]
+fn stalls_that_move_readers_watches_and_leaders_move_none_on_crowded_hosts() {
+    assert_eq!(alarms_at_stalls(&start_crowded(0)), [""; 0]);
+    assert_eq!(alarms_at_stalls(&start(0)).len(), 3);
 }
 
 #[test]

@@ -121,6 +121,11 @@ impl World {
         self.nodes[node.0].machine.cores_used = cores;
     }
 
+    /// Has a node report that it is always waiting for a core, though each time only briefly. It is no slower for that.
+    pub fn set_waiting_for_cores(&mut self, node: NodeId) {
+        self.nodes[node.0].machine.waits_for_cores = true;
+    }
+
     /// Makes each message that a node sends from now on take so much longer.
     pub fn delay_messages(&mut self, node: NodeId, delay: Duration) {
         self.nodes[node.0].machine.message_delay = delay;

@@ -76,6 +76,7 @@ pub(super) struct Machine {
     pub(super) is_host_busy: Option<bool>,
     /// How many cores it claims to have used since its start.
     pub(super) cores_used: u32,
+    pub(super) waits_for_cores: bool,
     /// How many times its process has ended.
     pub(super) deaths: u64,
     /// When its monotonic clock read zero.
@@ -113,6 +114,7 @@ impl Machine {
             message_delay: Duration::ZERO,
             is_host_busy: None,
             cores_used: 0,
+            waits_for_cores: false,
             deaths: 0,
             started: Duration::ZERO,
             inbox: VecDeque::new(),
@@ -165,6 +167,11 @@ impl Clock for SimulatedIo<'_> {
         let right = SystemTime::UNIX_EPOCH + WALL_CLOCK_START + self.scheduler.now;
         let error = Duration::from_millis(self.machine.clock_error.unsigned_abs());
         if self.machine.clock_error < 0 { right - error } else { right + error }
+    }
+
+    fn cpu_wait(&self) -> crate::CpuWait {
+        let time = if self.machine.waits_for_cores { self.now() - Instant::START } else { Duration::ZERO };
+        crate::CpuWait { time, count: time.as_micros() as u64 }
     }
 
     fn cpu_time(&self) -> Duration {
