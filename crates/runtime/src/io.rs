@@ -64,10 +64,10 @@ pub enum Service {
     Copy,
 }
 
-/// One connection between two nodes, as one of them sees it.
+/// One conversation between two nodes, as one of them sees it. The links of [`Service::Stream`] to one peer share a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Link {
-    /// Rises with each link of this node, and is never used again.
+    /// Rises with each link of this node, and is never used again for the same service.
     pub serial: u64,
     /// The node at the other end.
     pub peer: NodeId,
@@ -170,6 +170,9 @@ pub trait Transport {
 
     /// A hint for a link that the peer dialed: whether what is sent on it need not wake the peer, as another node is sure to.
     fn set_quiet(&mut self, _link: Link, _is_quiet: bool) {}
+
+    /// Keeps so many of the process's open files from its links: no peer is accepted who would take one.
+    fn reserve_files(&mut self, _count: usize) {}
 
     /// How much longer than usual a peer is to be waited for, as the whole cluster is slow at present.
     fn slack(&self) -> Duration;

@@ -6,6 +6,7 @@
 mod address;
 mod build;
 mod catalog_check;
+mod channels;
 pub mod deferral;
 mod disk;
 mod encoding;

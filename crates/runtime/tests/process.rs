@@ -94,6 +94,18 @@ fn messages_of_any_size_arrive_whole_and_in_order() {
 }
 
 #[test]
+fn thousands_of_links_of_streams_need_one_connection() {
+    // The relay takes no second one.
+    let mut caller = process(1, start_relay(start_echo(), |_, _| {}), "another-host", "secret");
+    let messages = Vec::from_iter((0..30_000u32).map(|number| number.to_le_bytes().to_vec()));
+    for message in messages.iter().rev() {
+        let link = caller.connect(NodeId(0), Service::Stream);
+        caller.send_bytes(link, message);
+    }
+    assert_eq!(caller.run(&mut Expect(messages)).to_string(), "all came back");
+}
+
+#[test]
 fn a_node_whose_socket_is_gone_is_reached_all_the_same() {
     let port = start_echo();
     std::fs::remove_file(sockets(port).join(port.to_string())).unwrap();

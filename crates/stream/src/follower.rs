@@ -131,6 +131,8 @@ pub(crate) struct Follower {
     pub(crate) route: Route,
     /// The preferred one first.
     copies: Vec<CopyLink>,
+    /// Whether it has dialed a link that its inlet does not know of yet.
+    pub(crate) has_dialed: bool,
     /// What is added to every silence and grace, and the layout's part of that.
     slack: Duration,
     least_slack: Duration,
@@ -229,6 +231,7 @@ impl Follower {
             route: Route::new(input.slack),
             gone: vec![None; input.copies.len()],
             copies: input.copies.into_iter().map(CopyLink::new).collect(),
+            has_dialed: false,
             slack: input.slack,
             least_slack: input.slack,
             current: 0,
@@ -728,6 +731,7 @@ impl Follower {
 
     fn link(&mut self, io: &mut dyn Io, copy: usize) -> Link {
         let CopyLink { node, link, .. } = &mut self.copies[copy];
+        self.has_dialed |= link.is_none();
         *link.get_or_insert_with(|| io.connect(*node, Service::Stream))
     }
 }

@@ -15,7 +15,7 @@ use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, decode_positiona
 use cutwater_topology::{Catalog, GapScope, Layout, Publisher};
 
 use crate::{
-    Delta, Payload, RelayClient, RelayEvent, Selection,
+    Delta, LinkOwners, Payload, RelayClient, RelayEvent, Selection,
     follower::{Follower, Frontier},
     frame::{Chunk, Frame, GAP},
     multiplexer::Multiplexer,
@@ -123,8 +123,9 @@ pub enum Arrival {
 /// Follows some streams, and releases each cut once all of them have reached it.
 pub struct Inlet {
     followers: Vec<Follower>,
-    /// The inputs of the links that have lately had events. Some may have closed.
-    inputs_by_link: BTreeMap<Link, usize>,
+    inputs_by_link: LinkOwners<usize>,
+    /// How many times a follower has dialed.
+    dials: u64,
     multiplexer: Multiplexer,
     resume: Frontier,
     /// Whether no other snapshot will do than that at `resume`, and whether a copy has been found to have compacted that.
@@ -157,7 +158,8 @@ impl Inlet {
             lineage: Lineage::default(),
             lineages: vec![Lineage::default(); inputs.len()],
             followers: inputs.into_iter().map(Follower::surveying).collect(),
-            inputs_by_link: BTreeMap::new(),
+            inputs_by_link: LinkOwners::default(),
+            dials: 0,
             multiplexer,
             resume,
             is_pinned: false,
@@ -345,12 +347,19 @@ impl Inlet {
         self.find(link).is_some()
     }
 
+    /// All of its links.
+    pub fn links(&self) -> impl Iterator<Item = Link> {
+        self.followers.iter().flat_map(Follower::links)
+    }
+
+    /// A count that rises whenever it gets a new link, which only a poll gives it.
+    pub fn dials(&self) -> u64 {
+        self.dials
+    }
+
     /// Takes an event on a link of `Service::Stream` that this node dialed.
     pub fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         let Some((input, copy)) = self.find(link) else { return Ok(()) };
-        if self.inputs_by_link.insert(link, input).is_none() && self.inputs_by_link.len() > 8 * self.followers.len() {
-            self.inputs_by_link.clear();
-        }
         let Event::Received(message) = event else {
             self.followers[input].on_closed(io.now(), copy);
             return Ok(());
@@ -485,7 +494,12 @@ impl Inlet {
                 self.multiplexer.rewind(input);
             }
             deadline = deadline.min(self.followers[input].poll(io, frontier, self.multiplexer.wants(input)));
+            if std::mem::take(&mut self.followers[input].has_dialed) {
+                self.dials += 1;
+                self.followers[input].links().for_each(|link| self.inputs_by_link.insert(link, input));
+            }
         }
+        self.inputs_by_link.prune(|link, input| self.followers[input].copy_on(link).is_some());
         deadline
     }
 
@@ -505,7 +519,7 @@ impl Inlet {
 
     /// Ends its subscriptions.
     pub fn close(&self, io: &mut dyn Io) {
-        self.followers.iter().flat_map(Follower::links).for_each(|link| io.close(link));
+        self.links().for_each(|link| io.close(link));
     }
 
     /// The links that must all speak before anything more can be released. None while an input is busy with a large cut.
@@ -632,8 +646,8 @@ impl Inlet {
 
     /// The input that a link belongs to, and which of its copies is at the other end.
     fn find(&self, link: Link) -> Option<(usize, usize)> {
-        let mut inputs = self.inputs_by_link.get(&link).map_or(0..self.followers.len(), |&input| input..input + 1);
-        inputs.find_map(|input| Some((input, self.followers[input].copy_on(link)?)))
+        let input = self.inputs_by_link.get(link)?;
+        Some((input, self.followers[input].copy_on(link)?))
     }
 }
 

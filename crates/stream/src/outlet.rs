@@ -332,11 +332,9 @@ impl Outlet {
         self.offers.values().flat_map(|offer| offer.readers.values()).all(|reader| reader.caught_up)
     }
 
-    /// Sends what is new in a stream to the readers that wait for every cut, ahead of the poll.
+    /// Queues what is new in a stream for the readers that wait for every cut, ahead of the poll. One flush then sends that of all streams.
     pub fn send_now(&mut self, io: &mut dyn Io, publisher: Publisher) -> Result<(), Fatal> {
-        self.offers.get_mut(&publisher).expect("a stream that is on offer").send_now(io, &mut self.reports)?;
-        io.flush();
-        Ok(())
+        self.offers.get_mut(&publisher).expect("a stream that is on offer").send_now(io, &mut self.reports)
     }
 
     /// The sum of the numbers of the blocks that its readers have come to.

@@ -48,7 +48,7 @@ pub use failures::{Outage, Untried};
 pub use layout::{Family, Layout, Member, Node, NodeKind, Shard};
 pub use limits::Limits;
 pub use network::{Audience, Network, Output, Program, ProgramId, Publisher, Source, SourceId, View, ViewId};
-pub use open_files::OPEN_FILES_REMEDY;
+pub use open_files::{OPEN_FILES_REMEDY, files_reserved_for};
 pub use packed::PackedCatalog;
 pub use placement::{Host, Machine, Placement, PlacementError, SLACK_ROUND_TRIPS};
 pub use quotas::{Quota, QuotaExceeded, QuotaTable, Quotas};

@@ -2,16 +2,24 @@
 
 use crate::{Catalog, Layout, NodeKind, Shard};
 
-/// A log server may have a link from every node for each of these purposes: a stream, and reports.
+/// A log server may have two connections from every node: one for all the streams that it reads, and one for its reports.
+/// Within a host, each takes two files.
 const FILES_PER_NODE: u64 = 4;
 /// A busy log and its stream each have a snapshot, and a segment for each step of the floor within the retention.
 const FILES_PER_LOG: u64 = 24;
 /// What a node needs besides, for its own files and a few clients.
 const SPARE_FILES: u64 = 256;
+/// The part of those that is not for links.
+const OWN_FILES: u64 = 64;
 
 /// What to do about a limit on open files that is too low.
 pub const OPEN_FILES_REMEDY: &str =
     "raise it with `ulimit -Hn` as root, in /etc/security/limits.conf, or with systemd's LimitNOFILE";
+
+/// How many files a server of so many logs keeps from its links.
+pub fn files_reserved_for(logs: usize) -> usize {
+    FILES_PER_LOG as usize * logs + OWN_FILES as usize
+}
 
 impl Layout {
     /// The most that one of its nodes needs.

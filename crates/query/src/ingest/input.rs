@@ -26,11 +26,13 @@ pub(super) struct InputStream {
     is_held: bool,
     /// When the inlet is to be polled.
     due: Instant,
+    /// The inlet's count of dials when its links were last taken.
+    dials: u64,
 }
 
 impl InputStream {
     pub(super) fn new(inlet: Inlet) -> Self {
-        InputStream { inlet, is_dirty: false, is_held: false, due: Instant::START }
+        InputStream { inlet, is_dirty: false, is_held: false, due: Instant::START, dials: 0 }
     }
 
     /// The last cut released.
@@ -104,6 +106,12 @@ impl InputStream {
     ) {
         self.inlet.follow_logs(io, layout, me);
         self.due = Instant::START;
+    }
+
+    /// The inlet's links, if it has dialed any since the last call.
+    pub(super) fn new_links(&mut self) -> impl Iterator<Item = Link> {
+        let has_dialed = std::mem::replace(&mut self.dials, self.inlet.dials()) != self.dials;
+        has_dialed.then(|| self.inlet.links()).into_iter().flatten()
     }
 
     /// Keeps the subscriptions going.

@@ -25,10 +25,9 @@ use cutwater_history::Resume;
 use cutwater_log_client::registry;
 use cutwater_protocol::{Cut, Lineage};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
-use cutwater_stream::{Delta, Inlet};
+use cutwater_stream::{Delta, Inlet, LinkOwners};
 use cutwater_tenant::Basis;
 use cutwater_topology::{Catalog, Publisher, Revision, RevisionId, Shard, ViewId};
-use foldhash::HashMap;
 
 pub(crate) use self::{
     event::{Applied, Ingested, Origin, ViewUpdate},
@@ -54,8 +53,8 @@ pub(crate) struct InputStreams {
     awaits_catalog: bool,
     views: Vec<ViewStream>,
     relays: Relays,
-    /// For each node, the indexes of the views that it has been seen to serve.
-    served: HashMap<NodeId, Vec<usize>>,
+    /// The index of the view that each link is for.
+    views_by_link: LinkOwners<usize>,
     /// Where the manifest ends, unless the evaluator has started elsewhere.
     resume: Option<Resume>,
     /// The first cut at which it could start, from the registry's first delta on.
@@ -92,7 +91,7 @@ impl InputStreams {
             held: VecDeque::new(),
             awaits_catalog: false,
             views: Vec::new(),
-            served: HashMap::default(),
+            views_by_link: LinkOwners::default(),
             start: None,
             is_late: false,
             origin: None,
@@ -193,8 +192,18 @@ impl InputStreams {
 
     /// Ceases to follow a view. It can be opened again.
     pub(crate) fn close(&mut self, io: &mut dyn Io, view: ViewId) {
-        self.views.extract_if(.., |open| open.view == view).for_each(|open| open.close(io));
-        self.served.clear();
+        self.remove_views(|open| open.view == view).into_iter().for_each(|open| open.close(io));
+    }
+
+    fn remove_views(&mut self, is_removed: impl Fn(&ViewStream) -> bool) -> Vec<ViewStream> {
+        let removed = Vec::from_iter(self.views.extract_if(.., |view| is_removed(view)));
+        if !removed.is_empty() {
+            self.views_by_link = LinkOwners::default();
+            for (index, view) in self.views.iter_mut().enumerate() {
+                view.streams().flat_map(|it| it.inlet.links()).for_each(|link| self.views_by_link.insert(link, index));
+            }
+        }
+        removed
     }
 
     /// Takes an event on a link of `Service::Stream`.
@@ -202,12 +211,7 @@ impl InputStreams {
         if self.registry.inlet.owns(link) {
             return self.registry.handle(io, link, event);
         }
-        let served = self.served.entry(link.peer).or_default();
-        let mut indexes = served.iter().copied().chain(0..self.views.len());
-        let Some(index) = indexes.find(|&index| self.views[index].owns(link)) else { return Ok(()) };
-        if !served.contains(&index) {
-            served.push(index);
-        }
+        let Some(index) = self.views_by_link.get(link) else { return Ok(()) };
         self.views[index].handle(io, &self.reader, applied.revisions, link, event)
     }
 
@@ -240,10 +244,7 @@ impl InputStreams {
                     Step::View(index + 1)
                 }
                 Step::View(_) => {
-                    for over in self.views.extract_if(.., |view| view.is_over()) {
-                        events.push(Ingested::ViewEnded(over.view));
-                        self.served.clear();
-                    }
+                    events.extend(self.remove_views(ViewStream::is_over).iter().map(|it| Ingested::ViewEnded(it.view)));
                     Step::End
                 }
                 Step::End => {
@@ -269,8 +270,15 @@ impl InputStreams {
     /// Keeps the subscriptions going.
     pub(crate) fn poll(&mut self, io: &mut dyn Io) -> Instant {
         self.relays.poll(io, &mut self.views);
-        let deadline = self.registry.poll(io);
-        self.views.iter_mut().map(|view| view.poll(io)).fold(deadline, Instant::min)
+        let mut deadline = self.registry.poll(io);
+        for (index, view) in self.views.iter_mut().enumerate() {
+            for stream in view.streams() {
+                deadline = deadline.min(stream.poll(io));
+                stream.new_links().for_each(|link| self.views_by_link.insert(link, index));
+            }
+        }
+        self.views_by_link.prune(|link, index| self.views[index].owns(link));
+        deadline
     }
 
     /// Takes the registry's next delta, unless there is none or it waits for the catalog.

@@ -14,7 +14,7 @@ use std::{io, sync::Arc};
 use cutwater_log_client::registry;
 use cutwater_protocol::{Cut, Epoch, Lineage, Marks};
 use cutwater_rows::{STREAM_CHUNK_BYTES, Tally};
-use cutwater_runtime::{Event, Fatal, Instant, Io, Job, Link, NodeId};
+use cutwater_runtime::{Event, Fatal, Io, Job, Link, NodeId};
 use cutwater_stream::{Delta, Inlet, Input, Scopes, Selection, SpillingTally};
 use cutwater_tenant::PublicView;
 use cutwater_topology::{Audience, Catalog, Output, Publisher, Revision, RevisionId, Shard, ViewId};
@@ -222,12 +222,6 @@ impl ViewStream {
             }
             outcome => outcome,
         }
-    }
-
-    /// Keeps the subscriptions going.
-    pub(super) fn poll(&mut self, io: &mut dyn Io) -> Instant {
-        let own = if self.from.is_empty() { Instant::NEVER } else { self.stream.poll(io) };
-        self.difference.as_mut().map_or(own, |difference| own.min(difference.stream.poll(io)))
     }
 
     /// Whether [`ViewStream::ingest`] may find more.

@@ -122,6 +122,11 @@ impl Connection {
         }
     }
 
+    /// How many open files it may take: its socket, and within a host the eventfd by which it wakes its peer.
+    pub(super) fn files(&self) -> usize {
+        1 + usize::from(self.socket.is_local())
+    }
+
     pub(super) fn is_in_handshake(&self) -> bool {
         matches!(self.state, State::Handshake(_))
     }

@@ -2,6 +2,7 @@
 //!
 //! Whatever goes wrong on a connection closes that connection and nothing else. Unauthenticated connections are limited in
 //! number and in time, and each connection gets a bounded share of a turn, so no input on the port stalls the node.
+//! Nor do connections take the files that the role has reserved.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -13,6 +14,7 @@ use std::{
 
 use foldhash::HashMap;
 use mio::{Events, Interest, Poll, Token, unix::SourceFd};
+use rustix::io::Errno;
 
 use super::{
     Config,
@@ -22,12 +24,17 @@ use super::{
     socket::{Dialer, Listener, open_file_limit},
     socket_folder::LocalSockets,
 };
-use crate::{Address, AddressBook, CatalogCheck, Event, Link, NodeId, Service};
+use crate::{
+    Address, AddressBook, CatalogCheck, Event, Link, NodeId, Service,
+    channels::{Connections, is_multiplexed},
+};
 
 /// Connections whose dialer has yet to authenticate. One more closes the oldest.
 const MAX_UNAUTHENTICATED: usize = 4096;
 /// Nor may they have more than one in so many of the files that the process may open.
 const UNAUTHENTICATED_FILES_DIVISOR: usize = 4;
+/// Whatever the role reserves, connections may have one in so many. It reserves for the worst case, which a host may not allow.
+const LEAST_FILES_DIVISOR: usize = 4;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A peer that is refused is dialed many times a second, and warned of this often.
 const REFUSAL_WARNING_INTERVAL: Duration = Duration::from_mins(1);
@@ -35,6 +42,8 @@ const READ_BYTES: usize = 64 << 10;
 /// A turn that moves this much is worth its wake-up.
 const BULK_BYTES: usize = 128 << 10;
 const READS_PER_TURN: usize = 16;
+/// A trunk has the share of several links, or one channel's bulk would keep another's progress from the role for whole turns.
+const TRUNK_READS_PER_TURN: usize = 16 * READS_PER_TURN;
 const ACCEPTS_PER_TURN: usize = 128;
 const EVENTS_PER_TURN: usize = 1024;
 /// The wait after the listener has failed, as it does when the process is out of files.
@@ -62,7 +71,9 @@ pub(super) struct Links {
     connections: HashMap<u64, Connection>,
     next_serial: u64,
     unauthenticated: VecDeque<(u64, Instant)>,
-    max_unauthenticated: usize,
+    /// How many files the process may open, and how many of those are kept from connections.
+    file_limit: usize,
+    pub(super) reserved_files: usize,
     /// Connections with something to read, and whether their peer has hung up.
     readable: Vec<(u64, bool)>,
     /// Connections with a message in shared memory.
@@ -105,7 +116,8 @@ impl Links {
             connections: HashMap::default(),
             next_serial: 0,
             unauthenticated: VecDeque::new(),
-            max_unauthenticated: MAX_UNAUTHENTICATED.min(open_file_limit() / UNAUTHENTICATED_FILES_DIVISOR),
+            file_limit: open_file_limit(),
+            reserved_files: 0,
             readable: Vec::new(),
             shm_readable: Vec::new(),
             writable: Vec::new(),
@@ -137,7 +149,13 @@ impl Links {
                 self.writable.push(link.serial);
             }
             Err(error) => {
-                tracing::debug!(host, port, %error, "could not dial");
+                let (host, port) = (host.clone(), *port);
+                match Errno::from_io_error(&error) {
+                    Some(Errno::MFILE) if self.takes_warning(peer) => {
+                        tracing::warn!(host, port, %error, "could not dial")
+                    }
+                    _ => tracing::debug!(host, port, %error, "could not dial"),
+                }
                 self.events.push_back((link, Event::Closed));
             }
         }
@@ -152,12 +170,15 @@ impl Links {
         }
     }
 
-    pub(super) fn set_address(&mut self, node: NodeId, address: &Address) {
-        if self.addresses.learn(node, address) {
+    /// Returns whether the address is news.
+    pub(super) fn set_address(&mut self, node: NodeId, address: &Address) -> bool {
+        let is_news = self.addresses.learn(node, address);
+        if is_news {
             self.close_if(|connection| {
                 connection.link.is_some_and(|link| link.peer == node) && connection.incarnation < address.incarnation
             });
         }
+        is_news
     }
 
     pub(super) fn set_format(&mut self, format: u32) {
@@ -288,14 +309,22 @@ impl Links {
 
     /// Returns how soon to accept again, if there may be more.
     fn accept(&mut self) -> Option<Duration> {
+        let allowed = self.file_limit.saturating_sub(self.reserved_files).max(self.file_limit / LEAST_FILES_DIVISOR);
+        let mut files: usize = self.connections.values().map(Connection::files).sum();
         for _ in 0..ACCEPTS_PER_TURN {
             let (socket, serial) = (self.listener.as_ref()?.accept(), self.serial());
             match socket
                 .and_then(|socket| Connection::new(socket, serial, None, &self.credentials, self.poll.registry()))
             {
                 Ok(connection) => {
+                    files += connection.files();
                     self.connections.insert(serial, connection);
                     self.unauthenticated.push_back((serial, Instant::now()));
+                    while files > allowed
+                        && let Some(freed) = self.make_room()
+                    {
+                        files -= freed;
+                    }
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return None,
                 Err(error) => {
@@ -305,6 +334,18 @@ impl Links {
             }
         }
         Some(Duration::ZERO)
+    }
+
+    /// Closes the oldest connection that has yet to authenticate, which may be the newest of all. Returns how many files that frees.
+    fn make_room(&mut self) -> Option<usize> {
+        let (serial, _) = self.unauthenticated.pop_front()?;
+        if self.connections.get(&serial).is_none_or(|connection| connection.link.is_some()) {
+            return Some(0);
+        }
+        if self.takes_warning(self.credentials.me) {
+            tracing::warn!(limit = self.file_limit, "refuses connections, to keep open files for its own use");
+        }
+        self.connections.remove(&serial).as_ref().map(Connection::files)
     }
 
     /// Gives each shared-memory channel that has a message, and each socket that is readable, its share of this turn.
@@ -325,7 +366,9 @@ impl Links {
 
     /// Returns whether there may be more to read.
     fn read(&mut self, serial: u64, on_closed: bool) -> bool {
-        for _ in 0..READS_PER_TURN {
+        let link = self.connections.get(&serial).and_then(|connection| connection.link);
+        let is_trunk = link.is_some_and(|link| is_multiplexed(link.service));
+        for _ in 0..if is_trunk { TRUNK_READS_PER_TURN } else { READS_PER_TURN } {
             let Some(connection) = self.connections.get_mut(&serial) else { return false };
             let read = connection.read(&mut self.buffer);
             // Even at the socket's end there may be a last message in shared memory.
@@ -363,9 +406,10 @@ impl Links {
     }
 
     fn evict_unauthenticated(&mut self) {
+        let max = MAX_UNAUTHENTICATED.min(self.file_limit / UNAUTHENTICATED_FILES_DIVISOR);
         while let Some(&(serial, since)) = self.unauthenticated.front() {
             if self.connections.get(&serial).is_some_and(|connection| connection.link.is_none()) {
-                if self.unauthenticated.len() <= self.max_unauthenticated && since.elapsed() < HANDSHAKE_TIMEOUT {
+                if self.unauthenticated.len() <= max && since.elapsed() < HANDSHAKE_TIMEOUT {
                     return;
                 }
                 self.connections.remove(&serial);
@@ -397,5 +441,27 @@ impl Links {
     fn serial(&mut self) -> u64 {
         self.next_serial += 1;
         self.next_serial
+    }
+}
+
+impl Connections for Links {
+    fn send(&mut self, trunk: Link, batch: Vec<u8>) {
+        Links::send(self, trunk, &batch);
+    }
+
+    fn unsent(&self, trunk: Link) -> usize {
+        Links::unsent(self, trunk)
+    }
+
+    fn set_quiet(&mut self, trunk: Link, is_quiet: bool) {
+        Links::set_quiet(self, trunk, is_quiet);
+    }
+
+    fn close(&mut self, trunk: Link) {
+        Links::close(self, trunk);
+    }
+
+    fn flush(&mut self) {
+        Links::flush(self);
     }
 }

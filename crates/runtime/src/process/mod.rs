@@ -1,7 +1,7 @@
 //! The production runtime: an event loop that runs one role with real sockets, files and threads.
 //!
 //! One thread waits for its sockets, hands the role whatever has come, polls it, and sends what it queued. That is one *turn*.
-//! All that is sent on a link in a turn costs one system call, and a node that falls behind works in larger, cheaper turns.
+//! All that is sent on a connection in a turn costs one system call, and a node that falls behind works in larger, cheaper turns.
 //!
 //! A wake-up costs more CPU than most messages do, on both sides. So a process
 //! whose role [names some links](Transport::defer_until_readable) sleeps until all of them are readable.
@@ -50,6 +50,7 @@ pub use self::{
 use crate::{
     Address, AddressBook, Build, CatalogCheck, Clock, CpuWait, Disk, Fatal, Incarnation, Instant, Io, Jobs, Link,
     NodeId, Role, Secrets, Service, Storage, Transport,
+    channels::{Channels, is_multiplexed},
 };
 
 /// The longest that other events are deferred for the links that a role awaits.
@@ -84,6 +85,7 @@ pub struct Config {
 /// Runs one role.
 pub struct Process {
     links: Links,
+    channels: Channels,
     slack: Duration,
     incarnation: Incarnation,
     build: Build,
@@ -102,7 +104,7 @@ pub struct Process {
     rss: RssMonitor,
     cores: Cores,
     affinity: Option<Affinity>,
-    /// The role's hint for its next wait.
+    /// The connections of the role's hint for its next wait.
     awaited: Vec<Link>,
     /// Whether the last wait was too long to defer the next, which would only wake the process every `MAX_DEFERRAL`.
     is_idle: bool,
@@ -138,6 +140,7 @@ impl Process {
         let random = fastrand::Rng::with_seed(getrandom::u64().map_err(io::Error::other)?);
         Ok(Process {
             links,
+            channels: Channels::default(),
             slack: Duration::ZERO,
             incarnation,
             build,
@@ -207,7 +210,7 @@ impl Process {
         let slept_at = self.now;
         self.read_clock();
         self.is_idle = self.now - slept_at >= MAX_DEFERRAL;
-        while let Some((link, event)) = self.links.next_event() {
+        while let Some((link, event)) = self.channels.next_event(|| self.links.next_event()) {
             role.handle(self, link, event)?;
         }
         Ok(())
@@ -252,7 +255,8 @@ impl Clock for Process {
 
 impl Transport for Process {
     fn connect(&mut self, peer: NodeId, service: Service) -> Link {
-        self.links.dial(peer, service)
+        let mut dial = || self.links.dial(peer, service);
+        if is_multiplexed(service) { self.channels.connect(peer, dial) } else { dial() }
     }
 
     fn forget_addresses(&mut self) {
@@ -260,7 +264,9 @@ impl Transport for Process {
     }
 
     fn set_address(&mut self, node: NodeId, address: &Address) {
-        self.links.set_address(node, address);
+        if self.links.set_address(node, address) {
+            self.channels.on_moved(node);
+        }
     }
 
     fn set_format(&mut self, format: u32) {
@@ -272,32 +278,40 @@ impl Transport for Process {
     }
 
     fn send_bytes(&mut self, link: Link, message: &[u8]) {
-        self.links.send(link, message);
+        if is_multiplexed(link.service) { self.channels.send(link, message) } else { self.links.send(link, message) }
     }
 
     fn unsent(&self, link: Link) -> usize {
-        self.links.unsent(link)
+        self.channels.unsent(link) + self.channels.connection(link).map_or(0, |link| self.links.unsent(link))
     }
 
     fn close(&mut self, link: Link) {
-        self.links.close(link);
+        if is_multiplexed(link.service) { self.channels.close(link) } else { self.links.close(link) }
     }
 
     fn close_all(&mut self) {
         self.links.close_all();
+        self.channels.clear();
     }
 
     fn flush(&mut self) {
-        self.links.flush();
+        self.channels.flush(&mut self.links);
         self.read_clock();
     }
 
     fn defer_until_readable(&mut self, link: Link) {
-        self.awaited.push(link);
+        self.awaited.extend(self.channels.connection(link).filter(|link| !self.awaited.contains(link)));
     }
 
     fn set_quiet(&mut self, link: Link, is_quiet: bool) {
-        self.links.set_quiet(link, is_quiet);
+        match is_multiplexed(link.service) {
+            true => self.channels.set_quiet(link, is_quiet),
+            false => self.links.set_quiet(link, is_quiet),
+        }
+    }
+
+    fn reserve_files(&mut self, count: usize) {
+        self.links.reserved_files = count;
     }
 
     fn slack(&self) -> Duration {

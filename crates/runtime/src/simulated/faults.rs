@@ -18,6 +18,7 @@ impl World {
         self.scheduler.claims.remove(&node.machine.id);
         node.machine.addresses = AddressBook::default();
         (node.machine.vouched, node.machine.slack) = (None, Duration::ZERO);
+        node.machine.channels.clear();
         node.machine.inbox.clear();
         node.machine.outbox.clear();
         node.machine.next_step = None;

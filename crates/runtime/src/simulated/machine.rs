@@ -16,7 +16,9 @@ use super::{
 };
 use crate::{
     Address, AddressBook, Build, CatalogCheck, Clock, Disk, Event, Incarnation, Instant, Io, Jobs, Link, NodeId,
-    Service, Storage, Transport, record,
+    Service, Storage, Transport,
+    channels::{Channels, Connections, is_multiplexed},
+    record,
 };
 
 /// How many cores a machine says that it has.
@@ -80,6 +82,7 @@ pub(super) struct Machine {
     pub(super) deaths: u64,
     /// When its monotonic clock read zero.
     pub(super) started: Duration,
+    pub(super) channels: Channels,
     pub(super) inbox: VecDeque<(Link, Event)>,
     /// What it has queued in this step, which a crash loses.
     pub(super) outbox: Vec<(Link, Event)>,
@@ -115,6 +118,7 @@ impl Machine {
             cores_used: 0,
             deaths: 0,
             started: Duration::ZERO,
+            channels: Channels::default(),
             inbox: VecDeque::new(),
             outbox: Vec::new(),
             next_step: None,
@@ -180,9 +184,11 @@ impl Clock for SimulatedIo<'_> {
 
 impl Transport for SimulatedIo<'_> {
     fn connect(&mut self, peer: NodeId, service: Service) -> Link {
-        let peer = machine_id(peer, self.machine.addresses.incarnation(peer));
-        let peer = if self.machine.dials_twins.contains(&peer) { NodeId(peer.0 | TWIN) } else { peer };
-        self.links.connect(self.scheduler, self.machine.id, peer, service)
+        let Machine { id, addresses, dials_twins, channels, .. } = self.machine;
+        let to = machine_id(peer, addresses.incarnation(peer));
+        let to = if dials_twins.contains(&to) { NodeId(to.0 | TWIN) } else { to };
+        let mut dial = || self.links.connect(self.scheduler, *id, to, service);
+        if is_multiplexed(service) { channels.connect(peer, dial) } else { dial() }
     }
 
     fn vouch_for(&mut self, digest: Option<u64>) {
@@ -203,6 +209,7 @@ impl Transport for SimulatedIo<'_> {
 
     fn set_address(&mut self, node: NodeId, address: &Address) {
         if self.machine.addresses.learn(node, address) && address.incarnation > Incarnation(0) {
+            self.machine.channels.on_moved(node);
             for end in self.links.open_at(self.machine.id) {
                 if self.links.node(end ^ 1).is_some_and(|other| self.machine.refuses(other)) {
                     self.links.sever(self.scheduler, end, Duration::ZERO..Duration::from_secs(1));
@@ -215,29 +222,56 @@ impl Transport for SimulatedIo<'_> {
 
     fn send_bytes(&mut self, link: Link, message: &[u8]) {
         assert!(message.len() <= record::MAX_BYTES, "a message of {} bytes", message.len());
-        self.machine.outbox.push((link, Event::Received(Bytes::copy_from_slice(message))));
+        match is_multiplexed(link.service) {
+            true => self.machine.channels.send(link, message),
+            false => Sockets(self).send(link, message.to_vec()),
+        }
     }
 
     fn unsent(&self, link: Link) -> usize {
-        let queued: usize =
-            self.machine.outbox.iter().filter(|(on, _)| *on == link).map(|(_, event)| size(event)).sum();
-        queued + self.links.bytes_in_flight(link.serial as EndId).saturating_sub(SOCKET_BYTES)
+        let channels = &self.machine.channels;
+        channels.unsent(link) + channels.connection(link).map_or(0, |link| self.unsent_on_connection(link))
     }
 
     fn close(&mut self, link: Link) {
-        if self.machine.rng.bool() {
-            self.flush();
-        }
-        self.links.close(self.scheduler, link.serial as EndId);
+        if is_multiplexed(link.service) { self.machine.channels.close(link) } else { Sockets(self).close(link) }
     }
 
     fn close_all(&mut self) {
         for end in self.links.open_at(self.machine.id) {
             self.links.close(self.scheduler, end);
         }
+        self.machine.channels.clear();
     }
 
     fn flush(&mut self) {
+        let mut channels = std::mem::take(&mut self.machine.channels);
+        channels.flush(&mut Sockets(self));
+        self.machine.channels = channels;
+    }
+}
+
+impl SimulatedIo<'_> {
+    /// The next event of the inbox for the role.
+    pub(super) fn next_event(&mut self) -> Option<(Link, Event)> {
+        let Machine { channels, inbox, .. } = self.machine;
+        channels.next_event(|| {
+            let (link, event) = std::iter::from_fn(|| inbox.pop_front()).find(|&(link, _)| self.links.is_open(link))?;
+            if let Event::Closed = event {
+                self.links.abandon(link.serial as EndId);
+            }
+            Some((link, event))
+        })
+    }
+
+    fn unsent_on_connection(&self, link: Link) -> usize {
+        let queued: usize =
+            self.machine.outbox.iter().filter(|(on, _)| *on == link).map(|(_, event)| size(event)).sum();
+        queued + self.links.bytes_in_flight(link.serial as EndId).saturating_sub(SOCKET_BYTES)
+    }
+
+    /// Puts what is queued on the connections on its way.
+    fn write(&mut self) {
         if self.machine.disk.lost_power() {
             return;
         }
@@ -254,6 +288,32 @@ impl Transport for SimulatedIo<'_> {
             last = Some((link, due));
             self.links.send(self.scheduler, link.serial as EndId, due, event);
         }
+    }
+}
+
+/// A machine's connections, which for most services are its links.
+struct Sockets<'a, 'b>(&'a mut SimulatedIo<'b>);
+
+impl Connections for Sockets<'_, '_> {
+    fn send(&mut self, link: Link, message: Vec<u8>) {
+        self.0.machine.outbox.push((link, Event::Received(Bytes::from(message))));
+    }
+
+    fn unsent(&self, link: Link) -> usize {
+        self.0.unsent_on_connection(link)
+    }
+
+    fn set_quiet(&mut self, _: Link, _: bool) {}
+
+    fn close(&mut self, link: Link) {
+        if self.0.machine.rng.bool() {
+            self.0.write();
+        }
+        self.0.links.close(self.0.scheduler, link.serial as EndId);
+    }
+
+    fn flush(&mut self) {
+        self.0.write();
     }
 }
 

@@ -346,16 +346,12 @@ impl World {
         let _span = span(name, self.scheduler.now);
         let mut io = SimulatedIo { machine, links: &mut self.links, scheduler: &mut self.scheduler };
         let mut outcome = Ok(());
-        while let Some((link, event)) = io.machine.inbox.pop_front().filter(|_| outcome.is_ok()) {
-            if !io.links.is_open(link) {
-                continue;
-            }
-            match &event {
-                Event::Received(message) => {
-                    self.digest = crc32c::crc32c_append(self.digest ^ io.scheduler.now.subsec_nanos(), message);
-                    tracing::trace!(from = link.peer.0, service = ?link.service, bytes = message.len(), "receives");
-                }
-                Event::Closed => io.links.abandon(link.serial as EndId),
+        while outcome.is_ok()
+            && let Some((link, event)) = io.next_event()
+        {
+            if let Event::Received(message) = &event {
+                self.digest = crc32c::crc32c_append(self.digest ^ io.scheduler.now.subsec_nanos(), message);
+                tracing::trace!(from = link.peer.0, service = ?link.service, bytes = message.len(), "receives");
             }
             outcome = role.handle(&mut io, link, event);
         }
