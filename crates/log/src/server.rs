@@ -413,8 +413,7 @@ impl LogServer {
         Ok(())
     }
 
-    /// Lets each replica apply, answer and publish, and returns whether one has more to do. The readers of one begin
-    /// with a new cut while the others are still publishing it.
+    /// Lets each replica apply, answer and publish, and returns whether one has more to do.
     fn apply(&mut self, io: &mut dyn Io, has_new_cut: bool) -> Result<bool, Fatal> {
         let mut threads = self.resting.awake(&self.replicas).filter(|replica| replica.uses_a_thread()).count();
         let mut unfinished = false;
@@ -654,6 +653,7 @@ impl Role for LogServer {
         self.deliver_recovery_messages(io)?;
         let ticked = io.now() >= self.next_tick;
         if ticked {
+            io.reserve_files(cutwater_topology::files_reserved_for(self.replicas.len()));
             self.tick(io)?;
         }
         if self.slow_peers.poll(io.now(), self.next_tick, &mut self.peers) || ticked {
