@@ -79,6 +79,8 @@ struct Offer {
     readers: BTreeMap<Link, Reader>,
     /// Whether a reader may have something to be sent.
     is_dirty: bool,
+    /// Whether the readers that keep up and wait for every cut have been served since that last became so.
+    is_sent_ahead: bool,
     is_withheld: bool,
     is_quiet: bool,
     batch: Batch,
@@ -92,6 +94,8 @@ struct Batch {
 
 struct Reader {
     selections: Vec<Selection>,
+    /// The bits of the relations whose chunks it is sent.
+    relations: u64,
     /// The last cut that the reader has whole.
     frontier: Option<(Epoch, Cut)>,
     /// Until it has one: where it wants its snapshot, and what is left to send of that.
@@ -127,10 +131,8 @@ impl Outlet {
     /// Serves a stream from now on.
     pub fn offer(&mut self, publisher: Publisher, stream: Stream) {
         let batch = Batch { after: Cut(0), due: Instant::NEVER };
-        self.offers.insert(
-            publisher,
-            Offer { stream, readers: BTreeMap::new(), is_dirty: false, is_withheld: false, is_quiet: false, batch },
-        );
+        let (readers, is_dirty, is_sent_ahead, is_withheld, is_quiet) = Default::default();
+        self.offers.insert(publisher, Offer { stream, readers, is_dirty, is_sent_ahead, is_withheld, is_quiet, batch });
         self.polled.insert(publisher);
     }
 
@@ -142,7 +144,7 @@ impl Outlet {
     /// A stream that is on offer, to write to. Its readers are served at the next poll.
     pub fn stream_mut(&mut self, publisher: Publisher) -> &mut Stream {
         let offer = self.offers.get_mut(&publisher).expect("a stream that is on offer");
-        offer.is_dirty = true;
+        offer.mark_dirty();
         self.polled.insert(publisher);
         &mut offer.stream
     }
@@ -234,6 +236,7 @@ impl Outlet {
                 };
                 let credit = CREDIT_BYTES as isize;
                 let reader = Reader {
+                    relations: relation_bits(selections.iter().map(|selection| selection.relation).chain([GAP])),
                     selections,
                     frontier: after,
                     wanted,
@@ -253,7 +256,7 @@ impl Outlet {
                 offer.catch_up(self.passed)?;
                 offer.readers.insert(link, reader);
                 self.polled.insert(publisher);
-                offer.is_dirty = true;
+                offer.mark_dirty();
                 self.subscriptions.insert(link, publisher);
             }
             Request::Credit(bytes) => {
@@ -297,7 +300,7 @@ impl Outlet {
         let publisher = *self.subscriptions.get(&link)?;
         let offer = self.offers.get_mut(&publisher)?;
         self.polled.insert(publisher);
-        offer.is_dirty = true;
+        offer.mark_dirty();
         offer.readers.get_mut(&link)
     }
 
@@ -353,7 +356,7 @@ impl Outlet {
         }
         let mut passed_over = Vec::new();
         for &publisher in &self.polled {
-            let Offer { stream, readers, is_dirty, is_quiet, batch, .. } =
+            let Offer { stream, readers, is_dirty, is_sent_ahead, is_quiet, batch, .. } =
                 self.offers.get_mut(&publisher).expect("a stream that is on offer");
             if (std::mem::take(is_dirty) || now >= batch.due)
                 && let Some(content) = stream.content()
@@ -361,9 +364,10 @@ impl Outlet {
                 *is_dirty = batches >= BATCHES_PER_TURN;
                 let batch_is_due = !*is_dirty && batch.end_at(content.extent.upper, self.batch_end, now);
                 for (&link, reader) in readers.iter_mut() {
+                    let is_due = if reader.in_batches { batch_is_due } else { !*is_sent_ahead };
                     if !reader.caught_up {
                         *is_dirty |= stream.discard_if_damaged(budget.serve(io, (publisher, link), reader, content))?;
-                    } else if batch_is_due || !reader.in_batches {
+                    } else if is_due {
                         batches += usize::from(reader.in_batches);
                         *is_dirty |= stream.discard_if_damaged(reader.serve(io, link, content))?;
                     }
@@ -386,10 +390,14 @@ impl Outlet {
 }
 
 impl Offer {
+    fn mark_dirty(&mut self) {
+        (self.is_dirty, self.is_sent_ahead) = (true, false);
+    }
+
     /// Adds the cuts that have passed a quiet stream by.
     fn catch_up(&mut self, passed: Cut) -> Result<(), Fatal> {
         if self.is_quiet && self.stream.extent().is_some_and(|extent| extent.upper < passed) {
-            self.is_dirty = true;
+            self.mark_dirty();
             self.stream.append(Delta::<Payload> { cut: passed, changes: Vec::new() })?;
         }
         Ok(())
@@ -401,6 +409,7 @@ impl Offer {
             self.stream.discard_if_damaged(reader.serve(io, link, content))?;
             reports.extend(reader.report());
         }
+        self.is_sent_ahead = true;
         Ok(())
     }
 }
@@ -485,7 +494,7 @@ impl Reader {
                 },
                 Next::Snapshot => self.send_snapshot_part(io, link, content)?,
                 Next::Deltas { incarnation, block, chunk } if incarnation == content.incarnation => {
-                    match content.read(block, self.relations())? {
+                    match content.read(block, self.relations)? {
                         Some(ReadBlock { chunks, upper, is_tail }) => {
                             self.send_block(io, link, content, &chunks[chunk.min(chunks.len())..], Some(upper));
                             if is_tail {
@@ -505,14 +514,9 @@ impl Reader {
         Ok(true)
     }
 
-    /// The bits of those whose chunks it is sent.
-    fn relations(&self) -> u64 {
-        relation_bits(self.selections.iter().map(|selection| selection.relation).chain([GAP]))
-    }
-
     fn send_snapshot_part(&mut self, io: &mut dyn Io, link: Link, content: &Content) -> Result<Next, Fatal> {
         let Some(mut snapshot) = self.snapshot.take() else { return Ok(self.send_gone(io, link)) };
-        match snapshot.next(content, self.relations())? {
+        match snapshot.next(content, self.relations)? {
             SnapshotPart::Rows(chunks) => self.send_block(io, link, content, &chunks, None),
             SnapshotPart::Undo(chunks) => {
                 let selected = chunks.iter().flat_map(|chunk| self.selections.iter().filter_map(|it| it.apply(chunk)));
