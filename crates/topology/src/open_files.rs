@@ -5,6 +5,8 @@ use crate::{Catalog, Layout, NodeKind, Shard};
 /// A log server may have two connections from every node: one for all the streams that it reads, and one for its reports.
 /// Within a host, each takes two files.
 const FILES_PER_NODE: u64 = 4;
+/// Gateways, evaluators and servers have up to two more: for requests, and for pings. The spare files cover so many such nodes.
+const SPARE_CLIENTS: usize = 32;
 /// A busy log and its stream each have a snapshot, and a segment for each step of the floor within the retention.
 const FILES_PER_LOG: u64 = 24;
 /// What a node needs besides, for its own files and a few clients.
@@ -25,7 +27,14 @@ impl Layout {
     /// The most that one of its nodes needs.
     pub fn open_files_needed(&self) -> u64 {
         let logs = self.nodes.values().map(|node| if let NodeKind::Log { logs } = &node.kind { logs.len() } else { 0 });
-        FILES_PER_NODE * self.nodes.len() as u64 + FILES_PER_LOG * logs.max().unwrap_or(0) as u64 + SPARE_FILES
+        self.files_of_links(0, 0) + FILES_PER_LOG * logs.max().unwrap_or(0) as u64 + SPARE_FILES
+    }
+
+    /// What a log server's links take, once there are so many more relays, and other nodes that are no programs.
+    fn files_of_links(&self, relays: usize, clients: usize) -> u64 {
+        let is_client = |kind: &NodeKind| !matches!(kind, NodeKind::Program { .. } | NodeKind::Relay { .. });
+        let counted_twice = (self.with_kind(is_client).len() + clients).saturating_sub(SPARE_CLIENTS);
+        FILES_PER_NODE * (self.nodes.len() + relays + clients + counted_twice) as u64
     }
 }
 
@@ -38,11 +47,13 @@ impl Catalog {
         let shards = layout.wanted_shards.filter(is_unbuilt).unwrap_or(0) as usize;
         let relays = self.all_revisions().next_back().map_or(0, |latest| layout.wanted_relays(&latest.network));
         let copies = layout.evaluators(Shard::Operator).len();
-        let nodes = gateways + copies * (shards + relays.saturating_sub(layout.relays(0).len()));
+        let relays = copies * relays.saturating_sub(layout.relays(0).len());
         let (has, wanted) = (layout.log_sets().len(), self.wanted_log_sets());
         // Fewer sets have more logs each.
         let logs = if wanted < has { self.source_ids().count().div_ceil(wanted.max(2) - 1) as u64 } else { 0 };
-        let gathered = FILES_PER_NODE * layout.nodes.len() as u64 + FILES_PER_LOG * logs + SPARE_FILES;
-        layout.open_files_needed().max(gathered) + FILES_PER_NODE * (nodes + 3 * wanted.saturating_sub(has)) as u64
+        let present = layout.files_of_links(0, 0);
+        let added =
+            layout.files_of_links(relays, gateways + copies * shards + 3 * wanted.saturating_sub(has)) - present;
+        layout.open_files_needed().max(present + FILES_PER_LOG * logs + SPARE_FILES) + added
     }
 }

@@ -34,7 +34,7 @@ const MAX_UNAUTHENTICATED: usize = 4096;
 /// Nor may they have more than one in so many of the files that the process may open.
 const UNAUTHENTICATED_FILES_DIVISOR: usize = 4;
 /// Whatever the role reserves, connections may have one in so many. It reserves for the worst case, which a host may not allow.
-const LEAST_FILES_DIVISOR: usize = 4;
+const LEAST_FILES_DIVISOR: usize = 2;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A peer that is refused is dialed many times a second, and warned of this often.
 const REFUSAL_WARNING_INTERVAL: Duration = Duration::from_mins(1);
@@ -463,5 +463,44 @@ impl Connections for Links {
 
     fn flush(&mut self) {
         Links::flush(self);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Build, Secrets};
+
+    fn links(me: usize, port: u16) -> Links {
+        let address = |host: &str| Address { host: host.to_owned(), port, ..Address::default() };
+        let addresses = [(NodeId(0), address("127.0.0.1")), (NodeId(1), address("another-host"))].into_iter().collect();
+        let (me, listen, secrets, build) = (NodeId(me), me == 0, Secrets::only("secret"), Build::default());
+        let (fingerprint, format, dir, sockets) = Default::default();
+        Links::new(Config { me, addresses, listen, secrets, fingerprint, build, format, dir, sockets }).unwrap().0
+    }
+
+    /// Whether a further link carries a message.
+    fn is_accepted(dialer: &mut Links, server: &mut Links) -> bool {
+        let link = dialer.dial(NodeId(0), Service::Log);
+        dialer.send(link, b"row");
+        loop {
+            for links in [&mut *dialer, &mut *server] {
+                links.flush();
+                links.wait(Some(Duration::from_millis(1))).unwrap();
+                if let Some((_, event)) = links.next_event() {
+                    return matches!(event, Event::Received(_));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn connections_take_no_reserved_file_and_strangers_make_room_for_peers() {
+        let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        let (mut server, mut dialer) = (links(0, port), links(1, port));
+        (server.file_limit, server.reserved_files) = (40, 10);
+        let _strangers = [(); 5].map(|()| std::net::TcpStream::connect(("127.0.0.1", port)).unwrap());
+        assert_eq!((0..40).take_while(|_| is_accepted(&mut dialer, &mut server)).count(), 30);
+        assert_eq!(server.connections.len(), 30);
     }
 }
