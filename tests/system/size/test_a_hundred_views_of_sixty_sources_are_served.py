@@ -13,11 +13,8 @@ SOURCES, RELATIONS = 60, 100
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(1056, match="no answer|not in the answer|over 2 s")), False],
-    ids=["trigger", "control"],
-)
+@pytest.mark.bug(1056)
+@pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
 def test_a_hundred_views_of_sixty_sources_are_served(trigger: bool) -> None:
     views = range(RELATIONS if trigger else 20)
     files = {

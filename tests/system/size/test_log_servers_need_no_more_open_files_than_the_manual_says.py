@@ -16,11 +16,8 @@ RULES = ".decl link, out(tenant: symbol, key: number)\n.input link\n.output out\
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(1055, match="nodes end in an idle")), False],
-    ids=["trigger", "control"],
-)
+@pytest.mark.bug(1055)
+@pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
 def test_log_servers_need_no_more_open_files_than_the_manual_says(trigger: bool) -> None:
     network = "".join(f'[sources.region{n}]\nschema = "region.dl"\n' for n in range(SOURCES))
     for n in range(PROGRAMS):

@@ -13,11 +13,8 @@ RELATIONS = 6_000
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(1057, match="no answer|not in the answer|over 2 s")), False],
-    ids=["trigger", "control"],
-)
+@pytest.mark.bug(1057)
+@pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
 def test_unread_views_delay_no_diff(trigger: bool) -> None:
     views = range(RELATIONS if trigger else 500)
     files = {
