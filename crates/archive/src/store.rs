@@ -350,7 +350,7 @@ mod tests {
         );
     }
 
-    /// As S3 does, it lists the marker of a folder among that folder's contents.
+    /// Bug 1071. As S3 does, it lists the marker of a folder among that folder's contents.
     #[test]
     fn a_folder_is_not_listed_within_itself() {
         let paths = ["cuts/001", "cuts/001/000", "cuts/001/001"].map(Path::from);
