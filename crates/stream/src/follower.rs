@@ -70,6 +70,8 @@ const READ_FOR_LONG: Duration = Duration::from_secs(1);
 const BUSY_LASTS: Duration = BUSY_INTERVAL.saturating_mul(3);
 /// Its grace meanwhile, unless its reader is a standby.
 const BUSY_GRACE: Duration = Duration::from_secs(1);
+/// On crowded hosts, a standby that nobody reads allows this to any copy that answers its probes.
+const ANSWERING_GRACE: Duration = Duration::from_secs(2);
 /// Once a copy has been out of reach for this long, the others are woken.
 const WAKE_AFTER: Duration = Duration::from_millis(300);
 /// The other copies are probed this often even without silence, which finds a copy that sends but lags.
@@ -360,7 +362,17 @@ impl Follower {
     fn excused_until(&self, candidate: &Candidate) -> Instant {
         let grace = if self.is_of_standby { STANDBY_BUSY_GRACE } else { BUSY_GRACE };
         let is_patient = self.current == 0 && (self.is_unread_standby() || !self.is_of_standby);
-        if is_patient { self.busy_until.min(candidate.due + grace) } else { Instant::START }
+        let overdue =
+            self.copies[self.current].probed.map_or(Instant::NEVER, |at| at + SHORT_TIMEOUT.grace + self.slack);
+        let answers_until = if self.stays_for_answers() { overdue } else { Instant::START };
+        let excused =
+            self.busy_until.min(candidate.due + grace).max(answers_until.min(candidate.due + ANSWERING_GRACE));
+        if is_patient { excused } else { Instant::START }
+    }
+
+    /// Standbys are the first to be starved on crowded hosts. They would all turn to the first copies, which have enough to do.
+    fn stays_for_answers(&self) -> bool {
+        self.is_unread_standby() && self.slack > self.least_slack
     }
 
     /// Logs a change of copy once the new one has sent a cut, so that failed attempts leave no lines.
@@ -671,7 +683,8 @@ impl Follower {
         self.late_rounds = if std::mem::take(&mut self.is_late) { self.late_rounds + 1 } else { 0 };
         for copy in 0..self.copies.len() {
             // A lone copy is probed itself, which closes the link if its machine has restarted.
-            if (copy != self.current || self.copies.len() == 1) && self.copies[copy].probed.is_none() {
+            let is_asked = copy != self.current || self.copies.len() == 1 || self.stays_for_answers();
+            if is_asked && self.copies[copy].probed.is_none() {
                 self.probe(io, copy);
             }
         }
@@ -790,6 +803,34 @@ pub(crate) mod tests {
     fn a_silent_copy_is_left_a_little_later_in_a_storm() {
         let [calm, storm] = [false, true].map(|is_in_storm| stays_for(SHORT_TIMEOUT.silence / 2, is_in_storm));
         assert_eq!(storm, calm + 2 * cutwater_runtime::slack::SLACK);
+    }
+
+    /// The tenths of a second for which a reader on a crowded host stays with a copy that has no more cuts, while the other has.
+    fn stays_when_crowded(is_of_standby: bool, is_answering: bool) -> u128 {
+        let mut world = World::new(0);
+        let [reader, copies @ ..] = ["reader", "first", "second"].map(|name| world.add(name, |_| Ok(IdleRole)));
+        let mut follower = Follower { is_of_standby, ..following(copies.into()) };
+        let mut step = |_: &mut IdleRole, io: &mut dyn Io| {
+            io.renew_slack();
+            follower.resubscribe(io, FRONTIER);
+            follower.poll(io, FRONTIER, true);
+            for copy in usize::from(!is_answering)..2 {
+                if follower.copies[copy].probed.is_some() {
+                    follower.on_extent(io.now(), copy, AHEAD, FRONTIER);
+                }
+            }
+            follower.current
+        };
+        while world.with(reader, &mut step) == 0 {
+            world.run_for(Duration::from_millis(10));
+        }
+        world.now().as_millis() / 100
+    }
+
+    #[test]
+    fn on_crowded_hosts_only_a_standby_stays_longer_with_a_copy_that_answers() {
+        assert_eq!([false, true].map(|is_answering| stays_when_crowded(false, is_answering)), [8, 8]);
+        assert_eq!([false, true].map(|is_answering| stays_when_crowded(true, is_answering)), [9, 28]);
     }
 
     impl Role for crate::Outlet {
