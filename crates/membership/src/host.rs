@@ -161,7 +161,9 @@ impl<E: Environment> Host<E> {
         if let Some(seen) = seen {
             for link in self.owed_testimony.drain(..) {
                 let is_of_its_logs = self.registry.cluster_on(link) == self.logs.cluster;
-                let histories = if is_of_its_logs { self.logs.histories.clone() } else { Vec::new() };
+                let histories = self.logs.histories.iter().filter(|_| is_of_its_logs);
+                let histories =
+                    histories.map(|it| it.of_seats(|seat| self.registry.places.get(seat).is_some())).collect();
                 io.send(link, &FromSupervisor::Testimony { host: self.name.clone(), seen: seen.clone(), histories });
             }
         }

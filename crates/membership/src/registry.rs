@@ -114,8 +114,10 @@ impl Registry {
         };
         let has = replica.follow.has;
         match notice {
-            Notice::Cluster(cluster, history) => {
-                replica.history = history;
+            Notice::Cluster(cluster, history, news) => {
+                let mut branches = replica.history.branches.take().filter(|_| replica.cluster.is_some());
+                news.into_iter().for_each(|news| news.apply(&mut branches));
+                replica.history = History { branches, ..history };
                 if replica.cluster.replace(cluster).is_none() && replica.cluster != state.cluster() {
                     replica.start_over(io, state);
                 }
