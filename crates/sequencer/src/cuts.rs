@@ -5,10 +5,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use cutwater_log_client::cut_follower::{CATALOG, CAUSE, HEAD, STALE, TIME, numbers};
+use cutwater_log_client::cut_follower::{CATALOG, CAUSE, HEAD, STALE, TIME};
 use cutwater_plan::clock;
 use cutwater_protocol::{
-    Attempt, BranchId, Cause, Cut, EntryId, Epoch, Gaps, Head, Lineage, Mark, Position, StreamGaps,
+    Attempt, BranchId, Cause, Cut, EntryId, Epoch, Gaps, Head, Lineage, StreamGaps,
     log::{
         Reply, Tip,
         archive::{ArchiveChange, ArchiveNote},
@@ -466,18 +466,14 @@ impl Cuts {
     }
 }
 
-/// The slot and the head in a row of the relation `head`.
-pub fn head_of(row: Row<'_>) -> (usize, Head) {
-    let [slot, position, mark, term, index] = numbers(row);
-    (slot as usize, Head { end: EntryId { term, index }, position: Position(position), mark: Mark(mark as u32) })
-}
-
 fn emit<const N: usize>(effects: &mut Effects, relation: usize, sign: Sign, numbers: [u64; N]) {
     effects.push(relation, sign, Row::from_bytes(&Row::encode(numbers.map(|number| Value::Number(number as i64)))));
 }
 
 #[cfg(test)]
 mod tests {
+    use cutwater_protocol::{Mark, Position};
+
     use super::*;
 
     #[test]

@@ -24,7 +24,7 @@ mod transit;
 use std::{collections::VecDeque, time::Duration};
 
 pub use clocks::{Clocks, own_clock};
-pub use cuts::{Begins, CutEntry, Cuts, ProgramGaps, head_of};
+pub use cuts::{Begins, CutEntry, Cuts, ProgramGaps};
 use cutwater_log_client::cut_follower::slot;
 use cutwater_protocol::{
     BranchId, Cause, Cut, EntryId, Epoch, Head, Offer, Stop,
