@@ -8,17 +8,16 @@
 //!
 //! The floor may be held for days, so all but about `CUTS_IN_MEMORY` of the cuts wait on the node's disk.
 
-use std::{cell::Cell, io, sync::Arc, time::Duration};
+use std::{cell::Cell, io, sync::Arc};
 
-use cutwater_protocol::{Cause, Cut, Epoch, Lineage, Mark, Position, SeenCut, SourcePositions};
+use cutwater_protocol::{Cause, Cut, EntryId, Epoch, Head, Lineage, Mark, Position, SeenCut};
 use cutwater_rows::{Row, Sign, Value};
-use cutwater_runtime::{
-    Disk, Event, Fatal, Instant, Io, Link, NodeId,
-    paged::{PAGE_ITEMS, PagedQueue},
-};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
 use cutwater_stream::{Delta, Inlet, Input, Selection};
 use cutwater_topology::{Layout, Publisher, SourceId};
-use serde::{Deserialize, Serialize};
+
+use crate::cut_history::CutHistory;
+pub use crate::cut_history::{CUTS_IN_MEMORY, CutVector, Step};
 
 /// The number of the relation `time`.
 pub const TIME: usize = 0;
@@ -30,11 +29,6 @@ pub const CAUSE: usize = 3;
 pub const STALE: usize = 5;
 /// That of `catalog`.
 pub const CATALOG: usize = 6;
-
-/// How many pages of the latest cuts stay in memory, and how many of earlier ones that have been asked for.
-const PAGES_IN_MEMORY: usize = 8;
-/// The most cuts in memory, unless the disk is full: those, the oldest page and one that is filling.
-pub const CUTS_IN_MEMORY: usize = (2 * PAGES_IN_MEMORY + 2) * PAGE_ITEMS;
 
 /// A log's place in a cut's vector: the registry's is first, and then come the sources.
 pub fn slot(log: Publisher) -> usize {
@@ -50,71 +44,11 @@ pub fn log_in(slot: usize) -> Publisher {
     slot.checked_sub(1).map_or(Publisher::Registry, |source| Publisher::Source(SourceId(source)))
 }
 
-/// What a cut names.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CutVector {
-    /// When it was taken, in milliseconds since 1970.
-    pub time: u64,
-    /// Its steady time. Only two of these say how long it was from one cut to another, as the clocks may have been set.
-    pub steady: u64,
-    /// By slot, up to the last log that has had an entry.
-    positions: Vec<(Position, Mark)>,
-    /// Its only new transaction, if that was `alone`.
-    pub cause: Option<Arc<Cause>>,
-    /// The sources that have been silent for longer than expected.
-    pub stale: Vec<SourceId>,
-}
-
-impl CutVector {
-    /// How much later it was taken than another.
-    pub fn since(&self, earlier: &CutVector) -> Duration {
-        Duration::from_millis(self.steady.saturating_sub(earlier.steady))
-    }
-
-    /// A source's position.
-    pub fn position(&self, source: SourceId) -> Position {
-        self.at(slot(Publisher::Source(source))).0
-    }
-
-    /// The mark under which that was written.
-    pub fn mark(&self, source: SourceId) -> Mark {
-        self.at(slot(Publisher::Source(source))).1
-    }
-
-    /// The registry's position.
-    pub fn registry(&self) -> Position {
-        self.at(slot(Publisher::Registry)).0
-    }
-
-    /// The positions of all sources.
-    pub fn sources(&self) -> SourcePositions {
-        self.positions.iter().skip(slot(Publisher::Source(SourceId(0)))).map(|&(position, _)| position).collect()
-    }
-
-    /// Whether it includes all these positions.
-    pub fn includes(&self, positions: &[(SourceId, Position)]) -> bool {
-        positions.iter().all(|&(source, position)| self.position(source) >= position)
-    }
-
-    fn at(&self, slot: usize) -> (Position, Mark) {
-        self.positions.get(slot).copied().unwrap_or_default()
-    }
-}
-
-/// The vector with these positions of the sources, and nothing else.
-impl FromIterator<Position> for CutVector {
-    fn from_iter<I: IntoIterator<Item = Position>>(sources: I) -> Self {
-        let positions = [Position(0)].into_iter().chain(sources).map(|position| (position, Mark::NONE)).collect();
-        CutVector { positions, ..CutVector::default() }
-    }
-}
-
 /// Follows the cut log.
 pub struct CutFollower {
     inlet: Inlet,
-    /// A cut that is not listed is the same as the one before it.
-    vectors: PagedQueue<Cut, Arc<CutVector>>,
-    /// Why some of those could not be read back.
+    history: CutHistory,
+    /// Why some of that could not be read back.
     failure: Cell<Option<io::Error>>,
     advanced: Option<Instant>,
     required_catalog: u64,
@@ -141,7 +75,7 @@ impl CutFollower {
     fn with_inlet(inlet: Inlet) -> Self {
         CutFollower {
             inlet,
-            vectors: PagedQueue::new(PAGES_IN_MEMORY),
+            history: CutHistory::new(),
             failure: Cell::new(None),
             advanced: None,
             required_catalog: 0,
@@ -164,9 +98,14 @@ impl CutFollower {
         self.inlet.floor()
     }
 
+    /// The earliest cut that it knows. That is not above the floor.
+    pub fn first(&self) -> Option<Cut> {
+        self.history.first()
+    }
+
     /// The latest cut that it knows.
     pub fn latest(&self) -> Option<Cut> {
-        self.vectors.back().map(|&(cut, _)| cut)
+        self.history.latest().map(|(cut, _)| cut)
     }
 
     /// The same, as a witness names it.
@@ -187,19 +126,22 @@ impl CutFollower {
 
     /// What a cut names; `None` if it is yet to be heard of, or below the floor and forgotten.
     pub fn at(&self, cut: Cut) -> Option<Arc<CutVector>> {
-        let (_, vector) = self.or_fail(self.vectors.at(cut))??;
-        (Some(cut) <= self.latest()).then_some(vector)
+        self.or_fail(self.history.at(cut))?
+    }
+
+    /// What the known cuts after one have changed.
+    pub fn steps_after(&self, cut: Cut) -> impl Iterator<Item = Arc<Step>> {
+        self.or_fail(self.history.after(cut)).into_iter().flatten().map_while(|step| self.or_fail(step))
     }
 
     /// What the latest cut names.
     pub fn latest_vector(&self) -> Option<&CutVector> {
-        self.vectors.back().map(|(_, vector)| &**vector)
+        self.history.latest().map(|(_, vector)| vector)
     }
 
     /// The earliest known cut that passes a test which, once a cut has passed it, all later ones pass.
     pub fn first_where(&self, test: impl Fn(&CutVector) -> bool) -> Option<Cut> {
-        let first = self.vectors.partition_point(|vector| !test(vector)).and_then(|index| self.vectors.get(index));
-        self.or_fail(first)?.map(|(cut, _)| cut)
+        self.or_fail(self.history.first_where(test))?
     }
 
     /// The later of `from` and [`CutFollower::first_where`]. It makes no search, which may read the disk, if `from` passes.
@@ -212,7 +154,7 @@ impl CutFollower {
 
     /// How many cuts it has in memory.
     pub fn cuts_in_memory(&self) -> usize {
-        self.vectors.count_in_memory()
+        self.history.count_in_memory()
     }
 
     /// Fails if a cut could not be read back from the disk, and so was said to be unknown. The node must then stop.
@@ -241,14 +183,15 @@ impl CutFollower {
         self.poll_with(io, |_, _| {})
     }
 
-    /// The same, calling `on_delta` with each delta of the stream.
-    pub fn poll_with(&mut self, io: &mut dyn Io, mut on_delta: impl FnMut(Epoch, &Delta)) -> Instant {
+    /// The same, calling `on_step` with what each cut has changed. The first has all heads, and the others only those that have moved.
+    pub fn poll_with(&mut self, io: &mut dyn Io, mut on_step: impl FnMut(Epoch, &Step)) -> Instant {
         while let Some((delta, epoch)) = self.inlet.release().zip(self.inlet.epoch()) {
-            on_delta(epoch, &delta);
-            self.extend(&*io.disk(), &delta);
+            let step = self.read_step(&delta);
+            on_step(epoch, &step);
+            self.history.push(&*io.disk(), step);
             self.advanced = Some(io.now());
         }
-        let trimmed = self.vectors.trim(self.floor().min(self.kept_from));
+        let trimmed = self.history.trim(self.floor().min(self.kept_from));
         self.or_fail(trimmed);
         self.inlet.poll(io)
     }
@@ -257,8 +200,10 @@ impl CutFollower {
         read.map_err(|error| self.failure.set(Some(error))).ok()
     }
 
-    fn extend(&mut self, disk: &dyn Disk, delta: &Delta) {
-        let mut vector = self.latest_vector().cloned().unwrap_or_default();
+    fn read_step(&mut self, delta: &Delta) -> Step {
+        let none = CutVector::default();
+        let before = self.history.latest().map_or(&none, |(_, vector)| vector);
+        let mut step = Step { cut: delta.cut, time: before.time, steady: before.steady, ..Step::default() };
         let mut new_cause = None;
         for (relation, changes) in &delta.changes {
             if *relation == CAUSE {
@@ -267,28 +212,26 @@ impl CutFollower {
             }
             for (_, row) in changes.iter().filter(|&(sign, _)| sign == Sign::Insert) {
                 if *relation == TIME {
-                    [vector.time, vector.steady] = times_of(row);
+                    [step.time, step.steady] = times_of(row);
                 } else if *relation == CATALOG {
                     self.required_catalog = self.required_catalog.max(numbers::<1>(row)[0]);
                 } else if *relation == HEAD {
-                    let [slot, position, mark] = numbers(row);
-                    vector.positions.resize(vector.positions.len().max(slot as usize + 1), Default::default());
-                    vector.positions[slot as usize] = (Position(position), Mark(mark as u32));
+                    step.heads.push(head_of(row));
                 }
             }
         }
         for wanted in [Sign::Insert, Sign::Delete] {
             let changes = delta.changes.iter().filter(|(relation, _)| *relation == STALE).flat_map(|(_, it)| it.iter());
             for [source] in changes.filter(|&(sign, _)| sign == wanted).map(|(_, row)| numbers(row)) {
-                let source = SourceId(source as usize);
+                let (source, stale) =
+                    (SourceId(source as usize), step.stale.get_or_insert_with(|| before.stale.clone()));
                 match wanted {
-                    Sign::Insert => vector.stale.push(source),
-                    Sign::Delete => _ = vector.stale.extract_if(.., |it| *it == source).next(),
+                    Sign::Insert => stale.push(source),
+                    Sign::Delete => _ = stale.extract_if(.., |it| *it == source).next(),
                 }
             }
         }
-        vector.cause = new_cause.unwrap_or(vector.cause);
-        self.vectors.push(disk, delta.cut, Arc::new(vector));
+        Step { cause: new_cause.unwrap_or_else(|| before.cause.clone()), ..step }
     }
 }
 
@@ -301,6 +244,12 @@ fn cause_of(row: Row<'_>) -> Cause {
         panic!("{row:?} is no cause")
     };
     Cause { source: SourceId(source as usize), meta: (!meta.is_empty()).then(|| String::from_utf8_lossy(meta).into()) }
+}
+
+/// The slot and the head in a row of `head`.
+pub fn head_of(row: Row<'_>) -> (usize, Head) {
+    let [slot, position, mark, term, index] = numbers(row);
+    (slot as usize, Head { end: EntryId { term, index }, position: Position(position), mark: Mark(mark as u32) })
 }
 
 /// The time and the steady time in a row of `time`. Until a steady time has been logged, it has one number for both.

@@ -5,6 +5,7 @@
 
 mod client;
 pub mod cut_follower;
+mod cut_history;
 mod download;
 mod pinger;
 pub mod registry;

@@ -3,27 +3,30 @@
 //! Any other node stops and starts afresh when it cannot go on following, at a new epoch or below the floor. A log
 //! server must not, since a restart costs its logs a replica. It makes a new follower instead, and its streams begin
 //! again if they must.
+//!
+//! A replica that the server gains later is told of the earlier cuts from the follower's own history, some in each turn. The others go
+//! on meanwhile.
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use cutwater_control::Standing;
 use cutwater_log_client::{
     CutFollower, CutVector,
-    cut_follower::{HEAD, TIME, log_in, slot, times_of},
+    cut_follower::{HEAD, TIME, log_in, slot},
 };
 use cutwater_protocol::{Cut, Lineage, SeenCut, report::Progress};
-use cutwater_rows::Sign;
-use cutwater_runtime::{Event, Instant, Io, Link, NodeId};
+use cutwater_runtime::{Disk, Event, Instant, Io, Link, NodeId};
 use cutwater_topology::{Layout, Publisher};
 
 use crate::{
-    machine::head_of,
     replica::{CutBoundaries, Replica},
     server::Resting,
 };
 
 /// Standbys get their cuts in batches. One ends with the first cut whose steady time is in a new period of so many milliseconds.
 const BATCH_MILLISECONDS: u64 = 100;
+/// New replicas are told of so many earlier cuts in one turn.
+const CUTS_PER_TURN: usize = if cutwater_runtime::IS_CRAMPED { 3 } else { 2048 };
 
 pub(crate) struct CutDispatcher {
     layout: Arc<Layout>,
@@ -36,6 +39,13 @@ pub(crate) struct CutDispatcher {
     lineage: Lineage,
     /// The last cut that ends a batch.
     pub(crate) batch_end: Cut,
+    backfill: Option<Backfill>,
+}
+
+/// The boundaries of new replicas, until they reach the latest cut.
+struct Backfill {
+    through: Cut,
+    boundaries: BTreeMap<Publisher, CutBoundaries>,
 }
 
 impl CutDispatcher {
@@ -49,6 +59,7 @@ impl CutDispatcher {
             floor: Cut(0),
             lineage: Lineage::default(),
             batch_end: Cut(0),
+            backfill: None,
         }
     }
 
@@ -82,7 +93,7 @@ impl CutDispatcher {
         if self.cut_follower.epoch() != Some(progress.epoch) || progress.cut == Progress::NEEDS_NOTHING {
             return Duration::ZERO;
         }
-        let oldest = self.cut_follower.first_where(|_| true);
+        let oldest = self.cut_follower.first();
         let Some(next) = oldest.map(|oldest| progress.cut.next().max(oldest)) else { return Duration::ZERO };
         self.cut_follower.at(next).zip(self.latest()).map_or(Duration::ZERO, |(next, latest)| latest.since(&next))
     }
@@ -103,44 +114,66 @@ impl CutDispatcher {
         }
     }
 
-    /// Follows the cut log from the floor again. A new replica needs that, as its stream has to begin there.
-    pub(crate) fn restart(&mut self, io: &mut dyn Io) {
+    /// Follows the cut log from the floor again.
+    fn restart(&mut self, io: &mut dyn Io) {
         for &link in self.links.iter() {
             io.close(link);
         }
         *self = CutDispatcher::new(self.layout.clone(), self.me);
     }
 
+    /// Begins to tell the replicas that know of no cut of those from the floor on, as their streams have to begin there.
+    pub(crate) fn begin_backfill(&mut self, replicas: &[Replica]) {
+        let Some((epoch, first)) = self.cut_follower.epoch().zip(self.cut_follower.first()) else { return };
+        // A cut that cannot be read back has the follower begin anew at its next event.
+        let Some(vector) = self.cut_follower.at(first) else { return };
+        let new = replicas.iter().filter(|replica| replica.log != Publisher::Cuts && !replica.knows_cuts());
+        let boundaries = new.map(|it| (it.log, CutBoundaries::new(epoch, first, vector.head(it.log)))).collect();
+        (self.backfill, self.cut_follower.kept_from) = (Some(Backfill { through: first, boundaries }), first);
+    }
+
+    /// Tells them of some more.
+    fn backfill(&mut self, disk: &dyn Disk, replicas: &mut [Replica], resting: &mut Resting) {
+        let Some(Backfill { through, boundaries }) = &mut self.backfill else { return };
+        for step in self.cut_follower.steps_after(*through).take(CUTS_PER_TURN) {
+            for &(slot, head) in &step.heads {
+                boundaries.entry(log_in(slot)).and_modify(|own| own.extend(disk, step.cut, head, step.time));
+            }
+            *through = step.cut;
+        }
+        let Some(done) = self.backfill.take_if(|it| Some(it.through) == self.cut_follower.latest()) else { return };
+        self.cut_follower.kept_from = Cut(u64::MAX);
+        for (log, boundaries) in done.boundaries {
+            if let Ok(index) = replicas.binary_search_by_key(&log, |replica| replica.log) {
+                *replicas[index].boundaries_mut() = Some(boundaries);
+                resting.wake(index);
+            }
+        }
+    }
+
     /// Tells the replicas of the cuts in which they have moved, and wakes them. A new floor or branch wakes all.
     pub(crate) fn poll(&mut self, io: &mut dyn Io, replicas: &mut [Replica], resting: &mut Resting) -> Instant {
         let (before, disk) = (self.cut_follower.latest(), io.disk());
-        let (mut time, mut steady) = self.latest().map_or((0, 0), |latest| (latest.time, latest.steady));
+        let mut steady = self.latest().map_or(0, |latest| latest.steady);
         let mut is_first = before.is_none();
         let CutDispatcher { cut_follower, batch_end, .. } = self;
-        let deadline = cut_follower.poll_with(io, |epoch, delta| {
-            let (period, mut heads) = (steady / BATCH_MILLISECONDS, BTreeMap::new());
-            for (relation, changes) in &delta.changes {
-                for (_, row) in changes.iter().filter(|&(sign, _)| sign == Sign::Insert) {
-                    match *relation {
-                        TIME => [time, steady] = times_of(row),
-                        _ => heads.extend([head_of(row)]),
-                    }
-                }
-            }
-            if steady / BATCH_MILLISECONDS != period {
-                *batch_end = delta.cut;
+        let deadline = cut_follower.poll_with(io, |epoch, step| {
+            if std::mem::replace(&mut steady, step.steady) / BATCH_MILLISECONDS != step.steady / BATCH_MILLISECONDS {
+                *batch_end = step.cut;
             }
             if std::mem::take(&mut is_first) {
+                let heads = BTreeMap::from_iter(step.heads.iter().copied());
                 for replica in replicas.iter_mut().filter(|replica| replica.log != Publisher::Cuts) {
                     let head = heads.get(&slot(replica.log)).copied().unwrap_or_default();
-                    *replica.boundaries_mut() = Some(CutBoundaries::new(epoch, delta.cut, head));
+                    *replica.boundaries_mut() = Some(CutBoundaries::new(epoch, step.cut, head));
                 }
                 return resting.wake_all();
             }
-            for (slot, head) in heads {
-                if let Ok(index) = replicas.binary_search_by_key(&log_in(slot), |replica| replica.log) {
-                    let boundaries = replicas[index].boundaries_mut().as_mut().expect("a new replica restarts it");
-                    boundaries.extend(&*disk, delta.cut, head, time);
+            for &(slot, head) in &step.heads {
+                if let Ok(index) = replicas.binary_search_by_key(&log_in(slot), |replica| replica.log)
+                    && let Some(boundaries) = replicas[index].boundaries_mut()
+                {
+                    boundaries.extend(&*disk, step.cut, head, step.time);
                     resting.wake(index);
                 }
             }
@@ -153,7 +186,8 @@ impl CutDispatcher {
                 resting.wake_all();
             }
         }
-        deadline
+        self.backfill(&*disk, replicas, resting);
+        if self.backfill.is_some() { Instant::START } else { deadline }
     }
 
     /// Tells a replica that is awake of the latest cut.

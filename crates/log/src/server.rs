@@ -156,8 +156,9 @@ pub struct LogServer {
     reporter: Reporter,
     /// Each client's link, with its nonce.
     clients: BTreeMap<Link, u64>,
-    /// As those have been told.
+    /// As those have been told, and the version of the history that it is of.
     ancestry: Option<Arc<Ancestry>>,
+    ancestry_version: Option<u64>,
     /// The replica that is being compacted, or was last.
     compacting: usize,
     /// How often that has come round.
@@ -167,6 +168,8 @@ pub struct LogServer {
     disk: DiskAdmission,
     /// What its logs take of a disk, with their reserve.
     bytes_needed: u64,
+    /// Whether a link to a peer has closed in this turn.
+    owes_stock: bool,
     /// Whether its host is about to stop.
     is_stopping: bool,
     next_tick: Instant,
@@ -232,10 +235,12 @@ impl LogServer {
             me,
             clients: BTreeMap::new(),
             ancestry: None,
+            ancestry_version: None,
             compacting: 0,
             round: 0,
             archiving: 0,
             bytes_needed: 0,
+            owes_stock: false,
             is_stopping: false,
             next_tick: Instant::START,
             next_disk_check: Instant::START,
@@ -277,7 +282,7 @@ impl LogServer {
             writes.iter().for_each(|write| self.peers.hear_confirmed(&Witness::Host(host.clone()), write));
         }
         self.peers.summons.iter_mut().for_each(|summons| summons.hear(io.now(), link, message.as_ref()));
-        self.testimonies.handle(io, link, message.as_mut(), &self.cut_dispatcher, self.peers.history());
+        self.testimonies.handle(io, link, message.as_mut(), &self.cut_dispatcher, &self.peers);
         let registry = self.replicas.iter().find(|replica| replica.log == Publisher::Registry);
         let catalogs = (&*self.catalog, registry.map_or(&[][..], Replica::catalogs_ahead));
         let controller = self.cutter.as_mut().map(|it| &mut it.controller);
@@ -641,6 +646,9 @@ impl Role for LogServer {
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         let is_adding = self.add_logs(io)?;
+        if std::mem::take(&mut self.owes_stock) {
+            self.take_stock()?;
+        }
         self.wal.collect(io)?;
         let is_recovering = |replica: &Replica| replica.group.is_recovering() && replica.is_in_use(&self.catalog);
         let have_recovered = !self.resting.awake(&self.replicas).any(is_recovering);
@@ -702,7 +710,7 @@ impl Role for LogServer {
             self.replicas[0].group.drive(&mut self.wal, &mut self.peers)?;
         }
         if let Some(registry) = registry {
-            self.supervisors.name_cluster(io, self.peers.cluster(), self.peers.history());
+            self.supervisors.name_cluster(io, &self.peers);
             let digest = self.supervisors.vouch(io, &self.replicas[registry], &self.catalog);
             self.cutter.iter_mut().for_each(|cutter| cutter.controller.set_registry_digest(digest));
             // Only the founder's word makes a cluster of blank servers.

@@ -7,7 +7,7 @@ use std::{
 
 use cutwater_control::Controller;
 use cutwater_protocol::{
-    ClusterId, History,
+    ClusterId, History, ToldBranches,
     catalog::{CatalogTag, Follow, FromSupervisor, StoredCatalog},
     log::{Reply, Request, envelope::Notice},
 };
@@ -15,6 +15,7 @@ use cutwater_runtime::{Instant, Io, Link};
 use cutwater_topology::Catalog;
 
 use crate::{
+    consensus::Peers,
     machine::StateMachine,
     replica::{Replica, ReplyTo},
 };
@@ -28,8 +29,9 @@ pub(crate) struct Supervisors {
     cluster: Option<ClusterId>,
     /// Those that have yet to get an answer.
     waiting: BTreeMap<Link, Follow>,
-    /// Those that have been told this server's cluster and history, and a count that changes with its branches.
-    told: (BTreeSet<Link>, usize),
+    /// Those that have been told this server's cluster and history, and the version of that.
+    told: (BTreeSet<Link>, u64),
+    told_branches: BTreeMap<Link, ToldBranches>,
     /// Those that have handed on the catalog of another network or history.
     foreign: BTreeSet<Link>,
     /// The catalog with which they were last compared, unless one has asked since.
@@ -59,6 +61,7 @@ impl Supervisors {
         let Some(message) = message else {
             self.waiting.remove(&link);
             self.told.0.remove(&link);
+            self.told_branches.remove(&link);
             self.foreign.remove(&link);
             return;
         };
@@ -89,17 +92,18 @@ impl Supervisors {
     }
 
     /// Tells the supervisors this server's cluster, once it has one. Call it before each [`Supervisors::poll`].
-    pub(crate) fn name_cluster(&mut self, io: &mut dyn Io, cluster: Option<ClusterId>, history: &History) {
-        let branches = history.branches.iter().flatten().map(|(_, branch)| 1 + usize::from(branch.is_taken)).sum();
-        if self.told.1 != branches {
-            (self.told, self.compared) = ((BTreeSet::new(), branches), None);
+    pub(crate) fn name_cluster(&mut self, io: &mut dyn Io, peers: &Peers) {
+        if self.told.1 != peers.history_version() {
+            (self.told, self.compared) = ((BTreeSet::new(), peers.history_version()), None);
         }
-        let Some(cluster) = cluster.filter(|_| self.cluster.is_none() || self.compared.is_none()) else { return };
+        let Some(cluster) = peers.cluster().filter(|_| self.cluster.is_none() || self.compared.is_none()) else {
+            return;
+        };
         if self.cluster.replace(cluster).is_none() {
             self.relayed = StoredCatalog::default();
         }
         for &link in self.waiting.keys().filter(|&&link| self.told.0.insert(link)) {
-            io.send(link, &Notice::Cluster(cluster, history.clone()));
+            io.send(link, &describe(cluster, peers.history(), self.told_branches.entry(link).or_default()));
         }
     }
 
@@ -144,7 +148,8 @@ impl Supervisors {
             let is_ahead = has.is_some_and(|has| has.version > version);
             let is_ours = cluster == self.cluster && !self.foreign.contains(&link);
             if version > 0 && has.is_none_or(|has| has.version < version) {
-                self.cluster.inspect(|&cluster| io.send(link, &Notice::Cluster(cluster, history.clone())));
+                let told = self.told_branches.entry(link).or_default();
+                self.cluster.inspect(|&cluster| io.send(link, &describe(cluster, history, told)));
                 asker.reply(io, Reply::Catalog(stored.clone()));
             } else if has.is_none() && own.version == 0 {
                 asker.reply(io, Reply::Catalog(self.first.get_or_insert_with(|| StoredCatalog::new(own)).clone()));
@@ -159,4 +164,9 @@ impl Supervisors {
             false
         });
     }
+}
+
+fn describe(cluster: ClusterId, History { branches, logs, seats }: &History, told: &mut ToldBranches) -> Notice {
+    let news = branches.as_ref().and_then(|all| told.news(all.iter().map(|(&id, branch)| (id, branch))));
+    Notice::Cluster(cluster, History { branches: None, logs: logs.clone(), seats: seats.clone() }, news)
 }

@@ -6,11 +6,11 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use cutwater_protocol::{Ancestry, ConfirmedWrite, History, SeenCut, catalog::FromSupervisor, log::envelope::Notice};
+use cutwater_protocol::{Ancestry, ConfirmedWrite, SeenCut, catalog::FromSupervisor, log::envelope::Notice};
 use cutwater_runtime::{Io, Link};
 use cutwater_topology::Publisher;
 
-use crate::cut_dispatcher::CutDispatcher;
+use crate::{consensus::Peers, cut_dispatcher::CutDispatcher};
 
 /// By the links of the supervisors.
 #[derive(Default)]
@@ -33,7 +33,7 @@ impl Testimonies {
         link: Link,
         message: Option<&mut FromSupervisor>,
         cuts: &CutDispatcher,
-        history: &History,
+        peers: &Peers,
     ) {
         let Some(message) = message else { return drop(self.0.remove(&link)) };
         let testimony = self.0.entry(link).or_default();
@@ -41,10 +41,10 @@ impl Testimonies {
             FromSupervisor::Confirmed { writes, .. } => writes.iter().for_each(|write| testimony.add(write)),
             FromSupervisor::Testimony { seen, .. } => {
                 testimony.cuts.clone_from(seen);
-                testimony.judge(io, link, cuts, history);
+                testimony.judge(io, link, cuts, peers);
             }
             FromSupervisor::Heartbeat { host, report, .. } => {
-                testimony.judge(io, link, cuts, history);
+                testimony.judge(io, link, cuts, peers);
                 if testimony.is_undone {
                     report.lost_history_on.insert(host.clone());
                 }
@@ -63,9 +63,9 @@ impl Testimony {
         }
     }
 
-    fn judge(&mut self, io: &mut dyn Io, link: Link, cuts: &CutDispatcher, history: &History) {
+    fn judge(&mut self, io: &mut dyn Io, link: Link, cuts: &CutDispatcher, peers: &Peers) {
         let cut = || self.cuts.iter().copied().find(|&it| cuts.has_undone(it)).map(Notice::Undone);
-        let write = || self.writes.values().find(|it| it.is_undone_by(history)).cloned().map(Notice::WriteUndone);
+        let write = || self.writes.values().find(|it| peers.undoes(it)).cloned().map(Notice::WriteUndone);
         if !self.is_undone
             && let Some(notice) = cut().or_else(write)
         {

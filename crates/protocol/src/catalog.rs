@@ -63,7 +63,7 @@ pub enum FromSupervisor {
         host: String,
         /// The latest cut that each witness on that host has seen.
         seen: Vec<SeenCut>,
-        /// The branches in the folders of its log servers, if those are of the replica's cluster.
+        /// The branches of the registry's set in the folders of its log servers, if those are of the replica's cluster.
         histories: Vec<History>,
     },
     /// Before the testimony, and whenever there are new ones.

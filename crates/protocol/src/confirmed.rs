@@ -33,15 +33,25 @@ pub struct ConfirmedWrite {
 impl ConfirmedWrite {
     /// Whether a history of its cluster has gone on without it: in a branch that starts before it, and that its leader lacked.
     pub fn is_undone_by(&self, history: &History) -> bool {
+        history.branches.iter().flatten().any(|(id, branch)| self.may_lack(branch) && self.is_undone_in(*id, branch))
+    }
+
+    /// The same, given only the branches of its log, from the latest in their [`order`](Branch::order) back. It looks at few of them.
+    pub fn is_undone_by_latest<'a>(&self, branches: impl Iterator<Item = (BranchId, &'a Branch)>) -> bool {
+        branches.take_while(|(_, branch)| self.may_lack(branch)).any(|(id, branch)| self.is_undone_in(id, branch))
+    }
+
+    fn may_lack(&self, branch: &Branch) -> bool {
+        branch.order() > self.ancestry.last_unnamed
+    }
+
+    fn is_undone_in(&self, id: BranchId, branch: &Branch) -> bool {
         // The set that a log has moved to lacks the branches of the one before.
         let starts_before =
             |start: &EntryId| start.index < self.entry.index && start.generation() >= self.entry.generation();
-        history.branches.iter().flatten().any(|(id, branch)| {
-            branch.is_taken
-                && branch.starts.get(&self.log).is_some_and(starts_before)
-                && order(branch) > self.ancestry.last_unnamed
-                && !self.ancestry.branches.contains(id)
-        })
+        branch.is_taken
+            && !self.ancestry.branches.contains(&id)
+            && branch.starts.get(&self.log).is_some_and(starts_before)
     }
 }
 
@@ -52,7 +62,7 @@ pub struct Ancestry {
     pub cluster: ClusterId,
     /// The latest branches of its set.
     branches: Vec<BranchId>,
-    /// The [`order`] of the one before those.
+    /// The [order](Branch::order) of the one before those.
     last_unnamed: Option<(Publisher, EntryId)>,
 }
 
@@ -64,16 +74,18 @@ impl Ancestry {
     pub fn new(cluster: ClusterId, server: NodeId, history: &History) -> Ancestry {
         let mut own =
             Vec::from_iter(history.branches.iter().flatten().filter(|(_, it)| it.seats.contains_key(&server)));
-        own.sort_by_key(|(_, branch)| order(branch));
+        own.sort_by_key(|(_, branch)| branch.order());
         let (unnamed, named) = own.split_at(own.len().saturating_sub(Self::NAMED_BRANCHES));
-        let last_unnamed = unnamed.last().and_then(|(_, branch)| order(branch));
+        let last_unnamed = unnamed.last().and_then(|(_, branch)| branch.order());
         Ancestry { cluster, branches: named.iter().map(|&(&id, _)| id).collect(), last_unnamed }
     }
 }
 
-/// The start of its first log, which never falls along the branches of one set.
-fn order(branch: &Branch) -> Option<(Publisher, EntryId)> {
-    branch.starts.first_key_value().map(|(&log, &start)| (log, start))
+impl Branch {
+    /// The start of its first log, which never falls along the branches of one set.
+    pub fn order(&self) -> Option<(Publisher, EntryId)> {
+        self.starts.first_key_value().map(|(&log, &start)| (log, start))
+    }
 }
 
 #[cfg(test)]
@@ -83,7 +95,7 @@ mod tests {
     /// Each of its branches has an id, and starts at an index.
     fn history(branches: impl Iterator<Item = (u64, u64)>) -> History {
         let branch = |index| Branch {
-            starts: [(Publisher::Registry, EntryId { term: index, index })].into(),
+            starts: Arc::new([(Publisher::Registry, EntryId { term: index, index })].into()),
             seats: [(NodeId(0), Default::default())].into(),
             is_taken: true,
         };

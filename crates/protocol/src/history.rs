@@ -7,7 +7,7 @@
 //! Every member has a branch on its disk before it has anything that came after it. So a folder that lacks one, and has gone
 //! beyond its start, is of another history.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use cutwater_runtime::{Address, Incarnation, NodeId};
 use cutwater_topology::Publisher;
@@ -44,7 +44,7 @@ pub struct LogEnd {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Branch {
     /// For each log, the latest term that a replica knew of, and the index at which the furthest ended.
-    pub starts: BTreeMap<Publisher, EntryId>,
+    pub starts: Arc<BTreeMap<Publisher, EntryId>>,
     /// The incarnations of its servers.
     pub seats: BTreeMap<NodeId, Incarnation>,
     /// Whether something has been committed after its start. Until then it may be given up, as the others may never have heard of it.
@@ -55,12 +55,20 @@ impl History {
     /// Whether it has something that came after a branch's start. An entry of an earlier term that is not known to be committed
     /// does not count: an old disk of the same history may have one that the set has never had.
     pub fn is_beyond(&self, branch: &Branch) -> bool {
-        let mut logs = branch.starts.iter().filter_map(|(log, start)| Some((self.logs.get(log)?, start))).peekable();
-        let has_moved = branch.seats.iter().any(|(seat, then)| self.seats.get(seat) > Some(then));
+        let mut logs = branch.starts.iter().filter_map(|(log, start)| Some((self.logs.get(log)?, start)));
+        if branch.seats.iter().any(|(seat, then)| self.seats.get(seat) > Some(then)) {
+            return logs.next().is_some();
+        }
         // Another set may have one of the branch's logs by a move.
         let is_of_its_set = self.seats.is_empty() || branch.seats.keys().any(|seat| self.seats.contains_key(seat));
-        logs.peek().is_some() && has_moved
-            || is_of_its_set && logs.any(|(own, start)| own.end.term > start.term || own.committed > start.index)
+        is_of_its_set && logs.any(|(own, start)| own.end.term > start.term || own.committed > start.index)
+    }
+
+    /// The same, with only the branches in which some servers have a seat.
+    pub fn of_seats(&self, is_wanted: impl Fn(NodeId) -> bool) -> History {
+        let concerns = |branch: &Branch| branch.seats.keys().any(|&seat| is_wanted(seat));
+        let of = |all: &Branches| all.iter().filter(|(_, it)| concerns(it)).map(|(&id, it)| (id, it.clone())).collect();
+        History { branches: self.branches.as_ref().map(of), logs: self.logs.clone(), seats: self.seats.clone() }
     }
 
     /// Whether it has gone on without a branch.
@@ -84,6 +92,44 @@ impl History {
     fn refutes(&self, other: &History) -> bool {
         let mut branches = self.branches.iter().flatten();
         branches.any(|(&id, branch)| (branch.is_taken || self.is_beyond(branch)) && other.has_bypassed(id, branch))
+    }
+}
+
+/// What a link has been told of some branches. They grow with each start, so it is sent only what has changed.
+#[derive(Default)]
+pub struct ToldBranches(Option<BTreeMap<BranchId, bool>>);
+
+/// How some branches have changed since a link was last told.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BranchNews {
+    /// Those that are new, or newly taken.
+    changed: Branches,
+    /// Those that were given up. `None` if the others are all that there are.
+    given_up: Option<Vec<BranchId>>,
+}
+
+impl ToldBranches {
+    /// What has yet to be told of `all` there are, if anything. It counts as told from now on.
+    pub fn news<'a>(&mut self, all: impl Iterator<Item = (BranchId, &'a Branch)>) -> Option<BranchNews> {
+        let (mut before, mut changed) = (self.0.take(), Branches::new());
+        let told = all.map(|(id, branch)| {
+            if before.as_mut().and_then(|before| before.remove(&id)) != Some(branch.is_taken) {
+                changed.insert(id, branch.clone());
+            }
+            (id, branch.is_taken)
+        });
+        self.0 = Some(told.collect());
+        let given_up = before.map(|before| Vec::from_iter(before.into_keys()));
+        (!changed.is_empty() || given_up != Some(Vec::new())).then_some(BranchNews { changed, given_up })
+    }
+}
+
+impl BranchNews {
+    /// Brings what the link has carried before up to date.
+    pub fn apply(self, branches: &mut Option<Branches>) {
+        let branches = branches.get_or_insert_default();
+        branches.retain(|id, _| self.given_up.as_ref().is_some_and(|given_up| !given_up.contains(id)));
+        branches.extend(self.changed);
     }
 }
 
@@ -163,7 +209,7 @@ mod tests {
 
     /// A folder with some branches that all start at term 2 and index 10, whose log ends in a term and is committed up to an index.
     fn folder(branches: &[u64], term: u64, committed: u64) -> History {
-        let starts = BTreeMap::from([(Publisher::Cuts, EntryId { term: 2, index: 10 })]);
+        let starts = Arc::new([(Publisher::Cuts, EntryId { term: 2, index: 10 })].into());
         let branch = Branch { starts, seats: [(NodeId(0), Incarnation(0))].into(), is_taken: false };
         History {
             branches: Some(branches.iter().map(|&id| (BranchId(id), branch.clone())).collect()),
@@ -191,6 +237,27 @@ mod tests {
     }
 
     #[test]
+    fn a_link_is_sent_only_the_branches_that_have_changed() {
+        let of = |ids: &[u64]| folder(ids, 2, 10).branches.unwrap();
+        let mut taken = of(&[1, 3]);
+        taken.values_mut().take(1).for_each(|branch| branch.is_taken = true);
+        let (mut told, mut heard) = (ToldBranches::default(), Some(of(&[9])));
+        for (own, sent) in [
+            (of(&[]), Some(0)),
+            (of(&[1, 2]), Some(2)),
+            (of(&[1, 2]), None),
+            (of(&[1, 2, 3]), Some(1)),
+            (of(&[1, 3]), Some(0)),
+            (taken, Some(1)),
+        ] {
+            let news = told.news(own.iter().map(|(&id, branch)| (id, branch)));
+            assert_eq!(news.as_ref().map(|news| news.changed.len()), sent);
+            news.into_iter().for_each(|news| news.apply(&mut heard));
+            assert_eq!(heard, Some(own));
+        }
+    }
+
+    #[test]
     fn a_cut_is_undone_once_another_has_its_number_or_an_earlier_one_a_later_time() {
         let seen = |cut, time, id| SeenCut { epoch: Epoch::default(), time, cut: Cut(cut), branch: Some(BranchId(id)) };
         let mut lineage = Lineage::default();
@@ -213,7 +280,7 @@ mod tests {
     fn a_move_is_undone_only_by_a_branch_that_the_newcomer_lacks_however_many_it_has() {
         let after = |restarts: u64| {
             let branch = |term| Branch {
-                starts: [(Publisher::Cuts, EntryId { term, index: term })].into(),
+                starts: Arc::new([(Publisher::Cuts, EntryId { term, index: term })].into()),
                 seats: [(NodeId(0), Incarnation(0))].into(),
                 is_taken: true,
             };

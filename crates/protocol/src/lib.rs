@@ -40,7 +40,7 @@ pub use cut_range::CutRange;
 pub use cutwater_plan::QueryId;
 pub use cutwater_topology::{Cut, Epoch, Position};
 pub use gap::{Attempt, GapNotice, Gaps, Marks, StreamGaps, Tenants};
-pub use history::{Branch, Branches, History, LogEnd, SeenCut, Succession};
+pub use history::{Branch, BranchNews, Branches, History, LogEnd, SeenCut, Succession, ToldBranches};
 pub use ids::{ClusterId, EntryId, Head, Mark};
 pub use lineage::{BranchId, Lineage};
 pub use offer::{Cause, Offer, Stop};

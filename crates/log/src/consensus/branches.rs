@@ -5,8 +5,9 @@ use std::{
     io,
 };
 
-use cutwater_protocol::{Branch, BranchId, Branches, EntryId, History};
+use cutwater_protocol::{Branch, BranchId, Branches, ConfirmedWrite, EntryId, History};
 use cutwater_runtime::{Disk, Incarnation, NodeId};
+use cutwater_topology::Publisher;
 
 use super::tenure::Tenure;
 use crate::storage::small_file;
@@ -30,7 +31,8 @@ fn read(disk: &dyn Disk) -> (History, Option<Tenure>, Option<NodeId>) {
     (History { branches: Some(branches), seats, ..History::default() }, tenure, Some(server))
 }
 
-/// A server's own history. Each change of its branches waits for the disk, which they are rare enough for.
+/// A server's own history. Each change of its set's branches waits for the disk, which they are rare enough for. Those of other sets
+/// are [saved together](OwnHistory::save_news).
 pub(super) struct OwnHistory {
     pub(super) history: History,
     /// The latest that a process has had in this folder. It is saved before any peer hears of it.
@@ -43,44 +45,87 @@ pub(super) struct OwnHistory {
     heard: Branches,
     /// Those that this process has given up. Two mates would otherwise go on taking one from each other.
     given_up: BTreeSet<BranchId>,
-    /// Whether its branches may have changed since this was last cleared.
-    pub(super) has_changed: bool,
+    /// It rises whenever its branches may have changed.
+    pub(super) version: u64,
+    /// Whether it knows branches of other sets that its file lacks.
+    has_news: bool,
+    index: Index,
     me: NodeId,
+}
+
+/// A server of the cut log knows the branches of every start of every set. These are the few that concern a peer or a write.
+#[derive(Default)]
+struct Index {
+    by_seat: BTreeMap<NodeId, BTreeSet<BranchId>>,
+    untaken: BTreeSet<BranchId>,
+    /// Those that are taken, and so are kept for good, in their [order](Branch::order).
+    by_log: BTreeMap<Publisher, Vec<BranchId>>,
+}
+
+impl Index {
+    /// Takes one of `all`, once more when it has been taken.
+    fn add(&mut self, id: BranchId, all: &Branches) {
+        let branch = &all[&id];
+        branch.seats.keys().for_each(|&seat| _ = self.by_seat.entry(seat).or_default().insert(id));
+        _ = if branch.is_taken { self.untaken.remove(&id) } else { self.untaken.insert(id) };
+        for &log in branch.starts.keys().filter(|_| branch.is_taken) {
+            let ids = self.by_log.entry(log).or_default();
+            ids.insert(ids.iter().rposition(|it| all[it].order() <= branch.order()).map_or(0, |at| at + 1), id);
+        }
+    }
+
+    fn of(all: &Branches) -> Index {
+        let (mut index, mut ids) = (Index::default(), Vec::from_iter(all.keys().copied()));
+        ids.sort_by_cached_key(|id| all[id].order());
+        ids.into_iter().for_each(|id| index.add(id, all));
+        index
+    }
 }
 
 impl OwnHistory {
     pub(super) fn recover(disk: &dyn Disk, me: NodeId) -> Self {
         let (history, last_tenure, ran_last) = read(disk);
         OwnHistory {
+            index: history.branches.as_ref().map(Index::of).unwrap_or_default(),
             history,
             last_tenure,
             branched: small_file::read(disk, BRANCHED).ok().flatten().unwrap_or_default(),
             ran_last: ran_last.unwrap_or(me),
             heard: Branches::new(),
             given_up: BTreeSet::new(),
-            has_changed: true,
+            version: 0,
+            has_news: false,
             me,
         }
     }
 
-    /// With only the branches that concern a peer.
-    pub(super) fn for_peer(&self, peer: NodeId) -> History {
-        let concerns = |branch: &Branch| [self.me, peer].iter().any(|server| branch.seats.contains_key(server));
-        let of = |all: &Branches| all.iter().filter(|(_, it)| concerns(it)).map(|(&id, it)| (id, it.clone())).collect();
-        let History { branches, logs, seats } = &self.history;
-        History { branches: branches.as_ref().map(of), logs: logs.clone(), seats: seats.clone() }
+    /// The branches that concern a peer, unless it has no file of them.
+    pub(super) fn for_peer(&self, peer: NodeId) -> Option<impl Iterator<Item = (BranchId, &Branch)>> {
+        self.history.branches.is_some().then(|| self.of_seats([self.me, peer]))
+    }
+
+    /// Whether it has gone on without a write.
+    pub(super) fn undoes(&self, write: &ConfirmedWrite) -> bool {
+        let ids = self.index.by_log.get(&write.log).into_iter().flatten().rev();
+        write.is_undone_by_latest(ids.filter_map(|&id| self.branch(id)))
+    }
+
+    /// Each of the branches in which any of these servers has a seat, once.
+    fn of_seats<const N: usize>(&self, seats: [NodeId; N]) -> impl Iterator<Item = (BranchId, &Branch)> {
+        let ids = BTreeSet::from_iter(seats.iter().filter_map(|seat| self.index.by_seat.get(seat)).flatten().copied());
+        ids.into_iter().filter_map(|id| self.branch(id))
+    }
+
+    fn branch(&self, id: BranchId) -> Option<(BranchId, &Branch)> {
+        Some((id, self.history.branches.as_ref()?.get(&id)?))
     }
 
     /// Marks the branches in which it has committed an entry as taken. Returns whether there are new ones.
     pub(super) fn mark_taken(&mut self, disk: &dyn Disk) -> io::Result<bool> {
         let own = &self.history;
         let has_commit = |(log, start): (_, &EntryId)| own.logs.get(log).is_some_and(|it| it.committed > start.index);
-        let taken = own
-            .branches
-            .iter()
-            .flatten()
-            .filter(|(_, it)| !it.is_taken && it.seats.contains_key(&self.me) && it.starts.iter().any(has_commit));
-        let taken = Vec::from_iter(taken.map(|(&id, branch)| (id, Branch { is_taken: true, ..branch.clone() })));
+        let taken = self.of_seats([self.me]).filter(|(_, it)| !it.is_taken && it.starts.iter().any(has_commit));
+        let taken = Vec::from_iter(taken.map(|(id, branch)| (id, Branch { is_taken: true, ..branch.clone() })));
         self.change(disk, taken, &[])
     }
 
@@ -93,8 +138,9 @@ impl OwnHistory {
             None => branch.is_taken || branch.seats.contains_key(&self.me) && !self.history.has_bypassed(**id, branch),
         };
         let news = Vec::from_iter(theirs.branches.iter().flatten().filter(is_news).map(|(&id, it)| (id, it.clone())));
-        let bypassed = known.iter().filter(|&(&id, branch)| !branch.is_taken && theirs.has_bypassed(id, branch));
-        self.change(disk, news, &Vec::from_iter(bypassed.map(|(&id, _)| id))).map(drop)
+        let untaken = self.index.untaken.iter().copied();
+        let bypassed = untaken.filter(|id| known.get(id).is_some_and(|it| theirs.has_bypassed(*id, it)));
+        self.change(disk, news, &Vec::from_iter(bypassed)).map(drop)
     }
 
     /// It runs under a tenure beside these incarnations, having heard both its mates, and may have `begun` a branch.
@@ -108,7 +154,11 @@ impl OwnHistory {
         if self.last_tenure == Some(tenure) && self.history.seats == seats {
             return Ok(());
         }
-        self.history.branches.get_or_insert_with(|| std::mem::take(&mut self.heard)).extend(begun);
+        let known = self.history.branches.get_or_insert_with(|| std::mem::take(&mut self.heard));
+        if let Some((id, branch)) = begun {
+            known.insert(id, branch);
+            self.index.add(id, known);
+        }
         (self.history.seats, self.last_tenure, self.ran_last) = (seats, Some(tenure), self.me);
         self.save(disk)
     }
@@ -116,9 +166,8 @@ impl OwnHistory {
     /// A mate has a tenure, and so has saved its branches. It may commit with the third before this server has any entry of theirs, and
     /// only this then shows that a copy of its folder from before there were branches is outdated.
     pub(super) fn note_branched(&mut self, disk: &dyn Disk, mate: NodeId, incarnation: Incarnation) -> io::Result<()> {
-        let mut branches = self.history.branches.iter().flatten();
         let is_needed = self.history.logs.values().any(|log| log.end.index > 0)
-            && !branches.any(|(_, branch)| branch.is_taken && branch.seats.contains_key(&mate));
+            && !self.of_seats([mate]).any(|(_, branch)| branch.is_taken);
         if is_needed && self.branched.get(&mate) < Some(&incarnation) {
             self.branched.insert(mate, incarnation);
             small_file::write(disk, BRANCHED, &self.branched)?;
@@ -131,14 +180,24 @@ impl OwnHistory {
             return Ok(false);
         }
         let known = self.history.branches.as_mut().unwrap_or(&mut self.heard);
+        let is_own = !removed.is_empty() || added.iter().any(|(_, branch)| branch.seats.contains_key(&self.me));
         known.retain(|id, _| !removed.contains(id));
-        known.extend(added);
+        for (id, branch) in added {
+            known.insert(id, branch);
+            self.index.add(id, known);
+        }
         self.given_up.extend(removed);
-        self.save(disk).map(|()| true)
+        self.has_news = true;
+        if is_own { self.save(disk).map(|()| true) } else { Ok(true) }
+    }
+
+    /// Saves what it has learned of other sets.
+    pub(super) fn save_news(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        if self.has_news { self.save(disk) } else { Ok(()) }
     }
 
     fn save(&mut self, disk: &dyn Disk) -> io::Result<()> {
-        self.has_changed = true;
+        (self.version, self.has_news) = (self.version + 1, false);
         let History { branches, seats, .. } = &self.history;
         branches
             .iter()
@@ -148,9 +207,10 @@ impl OwnHistory {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use cutwater_protocol::LogEnd;
     use cutwater_runtime::simulated::SimulatedDisk;
-    use cutwater_topology::Publisher;
 
     use super::*;
 
@@ -158,7 +218,7 @@ mod tests {
     fn a_branch_that_was_given_up_is_not_taken_back_from_a_mate() {
         let (me, id, at) = (NodeId(1), BranchId(7), |index| EntryId { term: 1, index });
         let disk = SimulatedDisk::new(0);
-        let (starts, seats) = ([(Publisher::Cuts, at(5))].into(), BTreeMap::from([(me, Incarnation(0))]));
+        let (starts, seats) = (Arc::new([(Publisher::Cuts, at(5))].into()), BTreeMap::from([(me, Incarnation(0))]));
         let branch = Branch { starts, seats: seats.clone(), is_taken: false };
         let mate = History { branches: Some([(id, branch)].into()), ..History::default() };
         let logs = [(Publisher::Cuts, LogEnd { end: at(9), committed: 9, term: 1 })].into();

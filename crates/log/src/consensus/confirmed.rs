@@ -9,12 +9,12 @@ use std::{
     time::Duration,
 };
 
-use cutwater_protocol::{ConfirmedWrite, History};
+use cutwater_protocol::ConfirmedWrite;
 use cutwater_runtime::NodeId;
 use cutwater_topology::{Layout, Publisher};
 use serde::{Deserialize, Serialize};
 
-use super::{TICK, witnesses::LISTENING_TIME};
+use super::{TICK, branches::OwnHistory, witnesses::LISTENING_TIME};
 
 /// What a gateway has confirmed reaches the servers within this time, if its host has its links.
 const TELLING_TIME: Duration = Duration::from_secs(1);
@@ -46,11 +46,10 @@ impl ConfirmedWrites {
     }
 
     /// Takes a witness's word, unless that is left from a history that was given up.
-    pub(super) fn hear(&mut self, witness: &Witness, write: &ConfirmedWrite, history: &History) {
+    pub(super) fn hear(&mut self, witness: &Witness, write: &ConfirmedWrite, history: &OwnHistory) {
         let rank = |witness: &Witness, write: &ConfirmedWrite| (write.entry, matches!(witness, Witness::Host(_)));
-        let is_passed =
-            |(by, had): &(_, ConfirmedWrite)| rank(by, had) < rank(witness, write) || had.is_undone_by(history);
-        if self.furthest.get(&write.log).is_none_or(is_passed) && !write.is_undone_by(history) {
+        let is_passed = |(by, had): &(_, ConfirmedWrite)| rank(by, had) < rank(witness, write) || history.undoes(had);
+        if self.furthest.get(&write.log).is_none_or(is_passed) && !history.undoes(write) {
             let had = self.furthest.insert(write.log, (witness.clone(), write.clone()));
             self.advanced.extend(had.is_none_or(|(_, had)| had != *write).then_some(write.log));
         }
@@ -63,6 +62,10 @@ impl ConfirmedWrites {
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &(Witness, ConfirmedWrite)> {
         self.furthest.values()
+    }
+
+    pub(super) fn of(&self, log: Publisher) -> Option<&(Witness, ConfirmedWrite)> {
+        self.furthest.get(&log)
     }
 
     /// Lets one tick pass. A server that has stalled has not listened meanwhile.

@@ -19,7 +19,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cutwater_protocol::{ConfirmedWrite, EntryId, Epoch, Offer, log::Throttles};
+use cutwater_protocol::{BranchNews, ConfirmedWrite, EntryId, Epoch, Offer, log::Throttles};
 use cutwater_runtime::{
     Address, AddressBook, Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service, decode, decode_next,
     encode_into,
@@ -67,7 +67,7 @@ pub(crate) enum Envelope {
     /// The log servers that the sender knows to have moved. It comes first on a link, and again whenever it changes.
     Moved(AddressBook),
     /// In a frame of its own.
-    Standing(Box<Standing>),
+    Standing(Box<Standing>, Option<BranchNews>),
     /// At each check of the sender's disk: what its logs may yet write there.
     Usage(Usage),
     /// The answer to that, from one of the cut log's servers.
@@ -189,6 +189,8 @@ pub(crate) struct Peers {
     pub(crate) confirmed: ConfirmedWrites,
     may_found: bool,
     is_confirmed: bool,
+    /// Whether a standing has come that no review has seen.
+    is_review_due: bool,
     /// Since the last warnings.
     ticks: u32,
     /// The servers that have a new link since [`Peers::take_admitted`] was last called.
@@ -203,6 +205,7 @@ struct Peer {
     /// Whether it shares a log with this server.
     is_mate: bool,
     holds_cuts: bool,
+    logs: Vec<Publisher>,
     /// If it is for this server to dial.
     dialer: Option<ReconnectingLink>,
     /// The link that is in use.
@@ -258,6 +261,7 @@ impl Peers {
             summons: None,
             may_found,
             is_confirmed: false,
+            is_review_due: false,
             ticks: 0,
             newly_admitted: Vec::new(),
             newly_shut_out: Vec::new(),
@@ -286,6 +290,7 @@ impl Peers {
                 let peer = Peer {
                     is_mate,
                     holds_cuts,
+                    logs: Vec::new(),
                     dialer,
                     admitted,
                     pending,
@@ -296,6 +301,7 @@ impl Peers {
                 };
                 self.peers.insert(id, peer);
             }
+            self.peers.entry(id).and_modify(|peer| logs.clone_into(&mut peer.logs));
         }
         self.servers.clear();
         for (id, node) in layout.iter() {
@@ -383,10 +389,11 @@ impl Peers {
         }
         if let Some(greeted) = peer.admitted.iter_mut().chain(&mut peer.pending).find(|it| it.link == link) {
             let mut envelopes = decode_envelopes(&frame)?;
-            let Some(Envelope::Standing(standing)) = envelopes.pop_if(|it| matches!(it, Envelope::Standing(_))) else {
+            let Some(Envelope::Standing(standing, news)) = envelopes.pop_if(|it| matches!(it, Envelope::Standing(..)))
+            else {
                 return Ok(PeerEvent::Received(if is_admitted { envelopes } else { Vec::new() }));
             };
-            greeted.on_standing(*standing);
+            greeted.on_standing(*standing, news);
         } else {
             let (address, standing): (Address, Standing) = decode(&frame)?;
             if address.incarnation < self.fence.moved().incarnation(link.peer) {
@@ -395,7 +402,7 @@ impl Peers {
             let hello = Greeted::new(io.now(), link, address, standing);
             self.on_hello(io, hello);
         }
-        self.review(io)?;
+        self.hear(io, link.peer)?;
         Ok(PeerEvent::Received(Vec::new()))
     }
 
@@ -566,7 +573,7 @@ mod tests {
 
     fn greet(world: &mut World, dialer: NodeId, listener: NodeId, hello: &Address) -> Link {
         let link = world.with(dialer, |_: &mut Server, io| io.connect(listener, Service::Replication));
-        let standing = world.role::<Server>(dialer).0.standing(listener);
+        let standing = world.role::<Server>(dialer).0.hello(listener);
         send(world, dialer, link, &(hello, standing));
         link
     }

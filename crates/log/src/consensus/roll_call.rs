@@ -142,17 +142,39 @@ pub(crate) enum Lack {
 
 /// The answers so far.
 pub(super) struct RollCall<'a> {
-    pub(super) me: NodeId,
+    me: NodeId,
     /// It and its mates.
-    pub(super) set: BTreeSet<NodeId>,
-    pub(super) servers: &'a BTreeMap<Publisher, Vec<NodeId>>,
+    set: BTreeSet<NodeId>,
+    servers: &'a BTreeMap<Publisher, Vec<NodeId>>,
     /// With its own.
-    pub(super) answers: BTreeMap<NodeId, Answer<'a>>,
-    pub(super) hosts: Option<&'a HostWitnesses>,
-    pub(super) confirmed: &'a ConfirmedWrites,
+    answers: BTreeMap<NodeId, Answer<'a>>,
+    hosts: Option<&'a HostWitnesses>,
+    confirmed: &'a ConfirmedWrites,
+    /// The rest is worked out of those once, so that no check goes through all answers for each log.
+    own_logs: Vec<(&'a Publisher, &'a Vec<NodeId>)>,
+    /// Where each log ends in the answers that have it.
+    ends: BTreeMap<Publisher, Vec<EntryId>>,
+    outdated: BTreeSet<NodeId>,
 }
 
-impl RollCall<'_> {
+impl<'a> RollCall<'a> {
+    pub(super) fn new(
+        me: NodeId,
+        set: BTreeSet<NodeId>,
+        servers: &'a BTreeMap<Publisher, Vec<NodeId>>,
+        answers: BTreeMap<NodeId, Answer<'a>>,
+        hosts: Option<&'a HostWitnesses>,
+        confirmed: &'a ConfirmedWrites,
+    ) -> Self {
+        let own_logs = servers.iter().filter(|(_, servers)| servers.contains(&me)).collect();
+        let mut ends = BTreeMap::<_, Vec<_>>::new();
+        for (&log, own) in answers.values().flat_map(|answer| &answer.history.logs) {
+            ends.entry(log).or_default().push(own.end);
+        }
+        let outdated = find_outdated(&answers);
+        RollCall { me, set, servers, answers, hosts, confirmed, own_logs, ends, outdated }
+    }
+
     /// Whether the server may go on.
     pub(super) fn check(&self) -> Result<(), Obstacle> {
         let cut_servers = &self.servers[&Publisher::Cuts];
@@ -281,10 +303,12 @@ impl RollCall<'_> {
     /// Whether a server has an entry that was committed, or one of the log's may have it among its parked logs. The catalog may not
     /// know where the log has moved.
     fn is_held(&self, servers: &[NodeId], log: Publisher, named: EntryId) -> bool {
-        self.answers.iter().any(|(server, answer)| match answer.history.logs.get(&log) {
-            Some(own) => own.end >= named && own.end.index >= named.index,
-            None => answer.holdings.has_parked_logs && servers.contains(server),
-        })
+        self.ends_of(log).any(|end| end >= named && end.index >= named.index)
+            || self.heard(servers).any(|(_, it)| it.holdings.has_parked_logs && !it.history.logs.contains_key(&log))
+    }
+
+    fn ends_of(&self, log: Publisher) -> impl Iterator<Item = EntryId> {
+        self.ends.get(&log).into_iter().flatten().copied()
     }
 
     fn successions(&self) -> impl Iterator<Item = &Succession> {
@@ -296,23 +320,23 @@ impl RollCall<'_> {
     }
 
     fn own_logs(&self) -> impl Iterator<Item = (&Publisher, &Vec<NodeId>)> {
-        self.servers.iter().filter(|(_, servers)| servers.contains(&self.me))
+        self.own_logs.iter().copied()
     }
 
     /// The branch that the server is to begin once it may go on, for the logs of which another server is starting too.
     pub(super) fn branch(&self) -> Option<Branch> {
-        let mut branch = Branch { starts: BTreeMap::new(), seats: BTreeMap::new(), is_taken: false };
+        let (mut starts, mut seats) = (BTreeMap::new(), BTreeMap::new());
         for (&log, servers) in self.own_logs() {
             let replicas = || self.heard(servers).filter(|(_, answer)| answer.history.logs.contains_key(&log));
             if replicas().count() == 3 && replicas().filter(|(_, answer)| answer.stage <= Stage::Starting).count() >= 2
             {
                 let ends = || replicas().map(|(_, answer)| answer.history.logs[&log]);
                 let (term, furthest) = ends().map(|it| it.term).max().zip(ends().map(|it| it.end).max())?;
-                branch.starts.insert(log, EntryId { term, index: furthest.index });
-                branch.seats.extend(replicas().map(|(server, answer)| (server, answer.incarnation)));
+                starts.insert(log, EntryId { term, index: furthest.index });
+                seats.extend(replicas().map(|(server, answer)| (server, answer.incarnation)));
             }
         }
-        (!branch.starts.is_empty()).then_some(branch)
+        (!starts.is_empty()).then(|| Branch { starts: starts.into(), seats, is_taken: false })
     }
 
     /// A log that its own catalog lacks is taken to be of the `members` of its set. Only the cut log's servers hear of others.
@@ -331,15 +355,15 @@ impl RollCall<'_> {
             let mut logs = branch.starts.iter().map(|(log, start)| (log, start, servers_of(*log)));
             branch.is_taken
                 && logs.all(|(log, start, servers)| {
-                    let ends_by_then =
-                        |answer: &Answer| answer.history.logs.get(log).is_none_or(|it| it.end.index <= start.index);
-                    self.has_two_sealed(*log, servers) && self.answers.values().all(ends_by_then)
+                    self.ends_of(*log).all(|end| end.index <= start.index) && self.has_two_sealed(*log, servers)
                 })
         };
         let lost_branch = || {
             let mut witnesses = self.answers.iter().flat_map(|(witness, answer)| {
-                let lost = answer.history.branches.iter().flat_map(|all| all.values()).filter(is_lost);
-                lost.filter(|branch| !branch.seats.contains_key(witness)).map(|branch| (*witness, branch))
+                let all = answer.history.branches.iter().flat_map(|all| all.values());
+                all.filter(|branch| !branch.seats.contains_key(witness))
+                    .filter(is_lost)
+                    .map(|branch| (*witness, branch))
             });
             let (witness, branch) = witnesses.next()?;
             Some(Loss::Behind { servers: branch.seats.keys().copied().collect(), witness, lacks: Lack::Branch })
@@ -383,27 +407,35 @@ impl RollCall<'_> {
         if answer.seal == Seal::Intact && lacks_entries() { Seal::Damaged } else { answer.seal }
     }
 
-    /// Whether a server is known to have run in another folder since it ran in this one, as in a copy that was resealed. One of an
-    /// earlier format does not say when that was, but lacks the branch that its server has begun since. Nor does it name its
-    /// server, so of two with one id only one counts.
+    /// Whether a server is known to have run in another folder since it ran in this one, as in a copy that was resealed.
     pub(super) fn is_outdated(&self, server: NodeId) -> bool {
-        let Answer { last_tenure, incarnation, folder, .. } = self.answers[&server];
-        let has_same_id =
-            |(&other, it): (&NodeId, &Answer)| it.folder == folder && (other < server || it.last_tenure.is_some());
-        if last_tenure.is_none() && self.answers.iter().any(has_same_id) {
-            return true;
-        }
-        self.answers.values().any(|&Answer { known, history, branched, .. }| {
-            // The witness may have stopped between its first entry in a branch and marking that as taken.
-            let is_used = |branch: &Branch| branch.is_taken || history.is_beyond(branch);
-            let is_its = |branch: &Branch| is_used(branch) && branch.seats.get(&server) == Some(&incarnation);
-            match last_tenure {
-                Some(_) => known.of(server) > last_tenure,
-                None if branched.get(&server) == Some(&incarnation) => true,
-                None => history.branches.iter().flat_map(|all| all.values()).any(is_its),
-            }
-        })
+        self.outdated.contains(&server)
     }
+}
+
+/// A folder of an earlier format does not say when its server ran in it, but lacks the branch that the server has begun since. Nor does it name its
+/// server, so of two with one id only one counts.
+fn find_outdated(answers: &BTreeMap<NodeId, Answer>) -> BTreeSet<NodeId> {
+    let (mut known, mut branched) = (Tenures::default(), BTreeSet::new());
+    let mut by_folder = BTreeMap::<FolderId, Vec<(NodeId, &Answer)>>::new();
+    let has_any_without_tenure = answers.values().any(|answer| answer.last_tenure.is_none());
+    for (&server, answer) in answers {
+        known.learn_all(answer.known);
+        by_folder.entry(answer.folder).or_default().push((server, answer));
+        let branches = answer.history.branches.iter().flat_map(|all| all.values()).filter(|_| has_any_without_tenure);
+        // The witness may have stopped between its first entry in a branch and marking that as taken.
+        let used = branches.filter(|branch| branch.is_taken || answer.history.is_beyond(branch));
+        branched.extend(used.flat_map(|branch| &branch.seats).chain(answer.branched));
+    }
+    let is_outdated = |&(&server, answer): &(&NodeId, &Answer)| {
+        let has_same_id = |&(other, it): &(NodeId, &Answer)| other < server || it.last_tenure.is_some();
+        match answer.last_tenure {
+            last_tenure @ Some(_) => known.of(server) > last_tenure,
+            None if by_folder[&answer.folder].iter().any(has_same_id) => true,
+            None => branched.contains(&(&server, &answer.incarnation)),
+        }
+    };
+    answers.iter().filter(is_outdated).map(|(&server, _)| server).collect()
 }
 
 fn require_none<'a>(unheard: impl Iterator<Item = &'a NodeId>) -> Result<(), Obstacle> {
@@ -422,8 +454,9 @@ mod tests {
         let [old, witness] = [0, 1].map(NodeId);
         let start = EntryId { term: 1, index: 5 };
         let seats = BTreeMap::from([old, witness].map(|server| (server, Incarnation(0))));
-        let branch = Branch { starts: [(Publisher::Cuts, start)].into(), seats: seats.clone(), is_taken: false };
-        let (damaged, known, testimony, servers, none, branched) = Default::default();
+        let branch =
+            Branch { starts: BTreeMap::from([(Publisher::Cuts, start)]).into(), seats: seats.clone(), is_taken: false };
+        let (damaged, known, testimony, none, branched) = Default::default();
         for (end, is_outdated) in [(start, false), (EntryId { term: 2, index: 6 }, true)] {
             let logs = [(Publisher::Cuts, LogEnd { end, committed: 5, term: end.term })].into();
             let history =
@@ -444,15 +477,7 @@ mod tests {
                 unheard_hosts: &[],
             };
             let answers = [(old, answer(0, &none)), (witness, answer(1, &history))].into();
-            let roll_call = RollCall {
-                me: old,
-                set: BTreeSet::new(),
-                servers: &servers,
-                answers,
-                hosts: None,
-                confirmed: &ConfirmedWrites::default(),
-            };
-            assert_eq!(roll_call.is_outdated(old), is_outdated);
+            assert_eq!(find_outdated(&answers).contains(&old), is_outdated);
         }
     }
 }

@@ -29,7 +29,7 @@ pub(crate) use cutwater_registry::Registry;
 use cutwater_rows::Changes;
 use cutwater_rows::Sign;
 use cutwater_runtime::{Fatal, decode, decode_positional, encode_unnamed_into};
-pub(crate) use cutwater_sequencer::{Begins, CutEntry, Cuts, head_of};
+pub(crate) use cutwater_sequencer::{Begins, CutEntry, Cuts};
 use cutwater_topology::{CatalogStamp, Publisher, RelationTable};
 pub(crate) use effects::{Effects, Pieces, Taken};
 pub(crate) use fence::fence_entry;

@@ -273,6 +273,10 @@ impl Replica {
         self.requests.bytes()
     }
 
+    pub(crate) fn knows_cuts(&self) -> bool {
+        self.boundaries.is_some()
+    }
+
     /// The cut boundaries, for the dispatcher to extend.
     pub(crate) fn boundaries_mut(&mut self) -> &mut Option<CutBoundaries> {
         self.idle_at = None;

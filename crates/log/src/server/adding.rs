@@ -43,7 +43,7 @@ impl LogServer {
         if !opened.is_empty() {
             self.rearrange(|replicas| replicas.extend(opened));
             startup::save_source_names(&*io.disk(), &self.replicas)?;
-            self.cut_dispatcher.restart(io);
+            self.cut_dispatcher.begin_backfill(&self.replicas);
             self.has_parked_logs = startup::has_parked_logs(&*io.disk(), &self.replicas)?;
         }
         if let Some(cutter) = &mut self.cutter {

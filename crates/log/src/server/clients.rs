@@ -42,7 +42,10 @@ impl LogServer {
 
     /// Tells the clients which history its logs are of, if that has changed. Call it before any write is answered.
     pub(super) fn name_ancestry(&mut self, io: &mut dyn Io) {
-        let Some(cluster) = self.peers.cluster().filter(|_| self.peers.take_branches_changed()) else { return };
+        let (Some(cluster), version) = (self.peers.cluster(), self.peers.history_version()) else { return };
+        if self.ancestry_version.replace(version) == Some(version) {
+            return;
+        }
         let ancestry = Ancestry::new(cluster, self.me, self.peers.history());
         if self.ancestry.as_deref() != Some(&ancestry) {
             let notice = Notice::Ancestry(Ancestry::clone(self.ancestry.insert(ancestry.into())));

@@ -17,8 +17,13 @@ const HEARTBEAT_BYTES: usize = 128;
 impl LogServer {
     pub(super) fn handle_peer(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         // A link that has closed is dialed again at once, and the testimony in that hello is the one that counts.
-        if self.peers.needs_logs(link) || matches!(event, Event::Closed) {
-            self.take_stock()?;
+        if matches!(event, Event::Closed) {
+            self.owes_stock = true;
+        } else if self.peers.needs_logs(link) {
+            self.count_logs()?;
+            if self.peers.needs_testimony(link) {
+                self.testify();
+            }
         }
         let event = self.peers.handle(io, link, event)?;
         self.follow_peers(io.now())?;
@@ -171,7 +176,7 @@ impl LogServer {
                 self.peers.on_moved(io, &moved)?;
                 self.forget_moved_peers();
             }
-            Envelope::Standing(_) => return Err(Fatal::protocol("a standing that shares its frame")),
+            Envelope::Standing(..) => return Err(Fatal::protocol("a standing that shares its frame")),
             Envelope::Usage(usage) => {
                 let neighbours = self.disk.space.on_usage(io.now(), peer, usage);
                 if self.cutter.is_some() {

@@ -81,6 +81,11 @@ impl LogServer {
 
     /// Tells its [`Peers`](crate::consensus::Peers) how far its logs have come, and what it knows of the others.
     pub(super) fn take_stock(&mut self) -> io::Result<()> {
+        self.count_logs().map(|()| self.testify())
+    }
+
+    /// The first half of that, whose cost goes by its own logs.
+    pub(super) fn count_logs(&mut self) -> io::Result<()> {
         self.replicas.iter_mut().try_for_each(Replica::look_ahead)?;
         let cuts = self.replicas.first().and_then(Replica::last_cut);
         let holdings = Holdings {
@@ -90,7 +95,16 @@ impl LogServer {
             catalog: self.replicas.iter().flat_map(Replica::catalogs_ahead).map(|it| it.version).max().unwrap_or(0),
             has_parked_logs: self.has_parked_logs,
         };
-        let sources = (0..).map(SourceId).take_while(|&source| self.catalog.source_name(source).is_some());
+        let logs = self.replicas.iter().map(|replica| (replica.log, replica.group.log_end())).collect();
+        self.peers.set_logs(logs, holdings);
+        Ok(())
+    }
+
+    /// The second half, which at a server of the cut log goes through all logs.
+    pub(super) fn testify(&mut self) {
+        let cuts = self.replicas.first().and_then(Replica::last_cut);
+        let is_known = |&source: &SourceId| cuts.is_some() && self.catalog.source_name(source).is_some();
+        let sources = (0..).map(SourceId).take_while(is_known);
         let head = |log| {
             let head = cuts?.head(slot(log)).max(self.cutter.as_ref()?.sequencer.furthest(log));
             (head.end.index > 0).then_some((log, (head.end, head.position)))
@@ -104,9 +118,7 @@ impl LogServer {
             are_logs_moving: self.catalog.logs.moving.is_some(),
             successions: self.successions.clone(),
         };
-        let logs = self.replicas.iter().map(|replica| (replica.log, replica.group.log_end())).collect();
-        self.peers.set_logs(logs, holdings, testimony);
-        Ok(())
+        self.peers.set_testimony(testimony);
     }
 
     /// Notes the confirmed writes that it has heard of, but for those of its own logs, which would go back with the notes.

@@ -51,8 +51,8 @@ pub enum Notice {
         /// The request's number.
         id: u64,
     },
-    /// For [a supervisor](crate::catalog): the cluster that it belongs to, and which history of that it has.
-    Cluster(ClusterId, History),
+    /// For [a supervisor](crate::catalog): the cluster that it belongs to, and which history of that it has. The branches come as news.
+    Cluster(ClusterId, History, Option<crate::BranchNews>),
     /// For a supervisor too: the answer to its probe of this number.
     Probed(u64, ProbeResult),
     /// And the answer to its heartbeat: the latest cut.

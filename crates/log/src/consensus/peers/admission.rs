@@ -7,6 +7,9 @@
 //!
 //! A server takes its tenure only after the [roll call](crate::consensus::roll_call): see [`phase`]. Until then it has no admitted link, and so no
 //! part in any log.
+//!
+//! A server of the cut log may have hundreds of peers. What one of another set says is [judged](Peers::hear) at once, at a cost that
+//! goes by that set alone. What follows from it for the roll call and for other links waits for the next tick.
 
 mod hosts;
 mod phase;
@@ -17,7 +20,7 @@ use std::{
     time::Duration,
 };
 
-use cutwater_protocol::{ClusterId, ConfirmedWrite, History, LogEnd};
+use cutwater_protocol::{BranchNews, ClusterId, ConfirmedWrite, History, LogEnd, ToldBranches};
 use cutwater_runtime::{Address, AddressBook, Fatal, Incarnation, Instant, Io, Link, NodeId};
 use cutwater_topology::Publisher;
 use serde::{Deserialize, Serialize};
@@ -71,9 +74,10 @@ pub(crate) struct Standing {
     /// Whether it may yet [resume](crate::consensus::note), and what it has claimed for that.
     may_resume: bool,
     resumption: Option<Resumption>,
-    /// On an admitted link this has only the branches, and the next four are empty.
+    /// On an admitted link this has only the branches, and the next four are empty. After the hello the branches travel as [`BranchNews`].
     history: History,
     holdings: Holdings,
+    /// Only in the hello.
     testimony: Testimony,
     /// The [writes](crate::consensus::confirmed) that it has heard of, each with its witness.
     confirmed: Vec<(Witness, ConfirmedWrite)>,
@@ -90,18 +94,21 @@ pub(super) struct Greeted {
     since: Instant,
     /// The peer's latest, but with its first testimony.
     standing: Standing,
-    /// The latest that the peer was sent.
+    /// The latest that the peer was sent, and the branches.
     told: Option<Standing>,
+    told_branches: ToldBranches,
     /// How many standings in a row have said that another process has this one's seat.
     turned_away: u32,
 }
 
 impl Greeted {
     pub(super) fn new(since: Instant, link: Link, address: Address, standing: Standing) -> Self {
-        Greeted { link, address, since, standing, told: None, turned_away: 0 }
+        Greeted { link, address, since, standing, told: None, told_branches: ToldBranches::default(), turned_away: 0 }
     }
 
-    pub(super) fn on_standing(&mut self, standing: Standing) {
+    pub(super) fn on_standing(&mut self, mut standing: Standing, news: Option<BranchNews>) {
+        standing.history.branches = self.standing.history.branches.take();
+        news.into_iter().for_each(|news| news.apply(&mut standing.history.branches));
         self.turned_away = if standing.has_other { self.turned_away + 1 } else { 0 };
         self.standing = Standing { testimony: std::mem::take(&mut self.standing.testimony), ..standing };
     }
@@ -140,6 +147,11 @@ impl Peer {
         self.admitted.is_some() && now - self.heard < SEAT_HELD
     }
 
+    /// Whether it has neither a log of this server's nor the cut log.
+    fn is_of_another_set(&self) -> bool {
+        !self.is_mate && !self.holds_cuts
+    }
+
     /// The link that speaks for it.
     fn greeted(&self) -> Option<&Greeted> {
         self.admitted.as_ref().or(self.pending.as_ref())
@@ -157,14 +169,19 @@ impl Peers {
         &self.own.history
     }
 
-    /// Whether its branches may have changed since the last call. The first says so.
-    pub(crate) fn take_branches_changed(&mut self) -> bool {
-        std::mem::take(&mut self.own.has_changed)
+    /// A number that rises whenever its branches may have changed.
+    pub(crate) fn history_version(&self) -> u64 {
+        self.own.version
     }
 
     /// A witness knows of this write of this cluster.
     pub(crate) fn hear_confirmed(&mut self, witness: &Witness, write: &ConfirmedWrite) {
-        self.confirmed.hear(witness, write, &self.own.history);
+        self.confirmed.hear(witness, write, &self.own);
+    }
+
+    /// Whether its history has gone on without a write.
+    pub(crate) fn undoes(&self, write: &ConfirmedWrite) -> bool {
+        self.own.undoes(write)
     }
 
     /// Whether most of the cut log's servers have been found to be of this one's cluster and history. Until then its logs may be
@@ -178,9 +195,20 @@ impl Peers {
         self.peers.get(&link.peer).is_some_and(|peer| peer.link() != Some(link))
     }
 
+    /// Whether such an event may also be answered by a hello, or lead to a roll call, and so by what [`Peers::set_testimony`] says.
+    pub(crate) fn needs_testimony(&self, link: Link) -> bool {
+        let is_greeted = |peer: &Peer| peer.admitted.iter().chain(&peer.pending).any(|it| it.link == link);
+        self.peers.get(&link.peer).is_some_and(|peer| !peer.is_of_another_set() || !link.dialed && !is_greeted(peer))
+    }
+
     /// Says how far its logs have come.
-    pub(crate) fn set_logs(&mut self, logs: BTreeMap<Publisher, LogEnd>, holdings: Holdings, testimony: Testimony) {
-        (self.own.history.logs, self.holdings, self.testimony) = (logs, holdings, testimony);
+    pub(crate) fn set_logs(&mut self, logs: BTreeMap<Publisher, LogEnd>, holdings: Holdings) {
+        (self.own.history.logs, self.holdings) = (logs, holdings);
+    }
+
+    /// Says what it knows of all logs.
+    pub(crate) fn set_testimony(&mut self, testimony: Testimony) {
+        self.testimony = testimony;
     }
 
     /// Goes on saving the tenures and the seal. Call it at each poll, and say whether the logs `have_recovered`.
@@ -237,7 +265,7 @@ impl Peers {
         self.tick_hosts(io)?;
         let is_settled = self.has_caught_up() && self.peers.values().all(|peer| peer.pending.is_none());
         let is_news = self.own.mark_taken(&*io.disk())? || self.told_loss.as_ref() != self.loss_to_tell(io.now());
-        if is_settled && !is_news { Ok(()) } else { self.review(io) }
+        if is_settled && !is_news && !self.is_review_due { Ok(()) } else { self.review(io) }
     }
 
     /// Takes a hello, and answers it if the peer has dialed. One of another history takes no other's place.
@@ -245,7 +273,7 @@ impl Peers {
         let (link, is_forked) = (hello.link, self.is_forked(&hello));
         if !link.dialed {
             let has_other = self.peers[&link.peer].holds_its_seat(io.now());
-            io.send(link, &(&self.own_address, Standing { has_other, ..self.standing(link.peer) }));
+            io.send(link, &(&self.own_address, Standing { has_other, ..self.hello(link.peer) }));
         }
         if let Phase::Starting { is_undone, .. } = &mut self.phase {
             *is_undone |= is_forked && hello.standing.history.has_undone_move(&self.own.history, self.me);
@@ -261,20 +289,33 @@ impl Peers {
 
     /// Says hello on a link that this server has dialed. That may be read after its death, and so must claim no seat.
     pub(super) fn say_hello(&self, io: &mut dyn Io, link: Link) {
-        io.send(link, &(&self.own_address, Standing { tenure: None, ..self.standing(link.peer) }));
+        io.send(link, &(&self.own_address, Standing { tenure: None, ..self.hello(link.peer) }));
+    }
+
+    /// Acts on a peer's new hello or standing.
+    pub(super) fn hear(&mut self, io: &mut dyn Io, node: NodeId) -> Result<(), Fatal> {
+        if !self.peers[&node].is_of_another_set() {
+            return self.review(io);
+        }
+        self.is_review_due = true;
+        self.refuse_if_forked(io, node);
+        self.learn_from_standings(io, &[node])?;
+        self.renew_note(io)?;
+        // Two standings that answered each other would never rest while writes come.
+        if self.admit(io, node) || self.peers[&node].pending.as_ref().is_some_and(|it| it.told.is_none()) {
+            self.tell(io, node);
+        }
+        Ok(())
     }
 
     /// Acts on all standings, and tells the peers what has come of it.
     pub(super) fn review(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
+        self.is_review_due = false;
         let nodes = Vec::from_iter(self.peers.keys().copied());
-        for node in &nodes {
-            if self.peers[node].pending.as_ref().is_some_and(|pending| self.is_forked(pending)) {
-                let peer = self.peers.get_mut(node).expect("a peer");
-                peer.pending.take().inspect(|pending| peer.refuse(io, pending));
-            }
-        }
+        nodes.iter().for_each(|&node| self.refuse_if_forked(io, node));
         self.settle_identity(io)?;
-        self.learn_from_standings(io)?;
+        self.learn_from_standings(io, &nodes)?;
+        self.own.save_news(&*io.disk())?;
         self.settle_tenure(io)?;
         self.renew_note(io)?;
         self.told_loss = self.loss_to_tell(io.now()).cloned();
@@ -285,16 +326,50 @@ impl Peers {
         Ok(())
     }
 
+    fn refuse_if_forked(&mut self, io: &mut dyn Io, node: NodeId) {
+        if self.peers[&node].pending.as_ref().is_some_and(|pending| self.is_forked(pending)) {
+            let peer = self.peers.get_mut(&node).expect("a peer");
+            peer.pending.take().inspect(|pending| peer.refuse(io, pending));
+        }
+    }
+
     fn holds_cuts(&self) -> bool {
         self.servers[&Publisher::Cuts].contains(&self.me)
     }
 
-    /// This server's for a new link, but for what it says of the peer's seat.
-    pub(super) fn standing(&self, peer: NodeId) -> Standing {
-        let mut testimony = self.testimony.clone();
-        let concerns = |servers: &Vec<NodeId>| self.peers[&peer].holds_cuts || servers.contains(&peer);
-        let is_wanted = |log: &Publisher| self.servers.get(log).is_some_and(concerns) || self.moving.contains(log);
-        testimony.heads.retain(|log, _| is_wanted(log));
+    /// This server's standing for a new link, but for what it says of the peer's seat.
+    pub(super) fn hello(&self, peer: NodeId) -> Standing {
+        let mut hello = self.pending_standing(peer);
+        hello.history.branches = self.own.for_peer(peer).map(|all| all.map(|(id, it)| (id, it.clone())).collect());
+        let Testimony { heads, successions, .. } = &self.testimony;
+        let heads = self.logs_for(peer).filter_map(|log| Some((log, *heads.get(&log)?))).collect();
+        Standing { testimony: Testimony { heads, successions: successions.clone(), ..self.testimony }, ..hello }
+    }
+
+    /// The logs that a peer wants to hear of in a roll call.
+    fn logs_for(&self, peer: NodeId) -> impl Iterator<Item = Publisher> {
+        let Peer { holds_cuts, logs, .. } = &self.peers[&peer];
+        let mut wanted = self.moving.clone();
+        if *holds_cuts {
+            wanted.extend(self.servers.keys())
+        } else {
+            wanted.extend(logs)
+        }
+        wanted.into_iter()
+    }
+
+    fn pending_standing(&self, peer: NodeId) -> Standing {
+        let History { logs, seats, .. } = &self.own.history;
+        Standing {
+            history: History { branches: None, logs: logs.clone(), seats: seats.clone() },
+            holdings: self.holdings,
+            confirmed: self.logs_for(peer).filter_map(|log| self.confirmed.of(log)).cloned().collect(),
+            unheard_hosts: self.unheard_hosts(peer, None),
+            ..self.admitted_standing()
+        }
+    }
+
+    fn admitted_standing(&self) -> Standing {
         Standing {
             identity: self.identity.clone(),
             seal: self.sealer.seal,
@@ -310,11 +385,11 @@ impl Peers {
             is_alone: false,
             may_resume: self.may_resume(),
             resumption: self.resumption,
-            history: self.own.for_peer(peer),
-            holdings: self.holdings,
-            testimony,
-            confirmed: self.confirmed.iter().filter(|(_, write)| is_wanted(&write.log)).cloned().collect(),
-            unheard_hosts: self.unheard_hosts(peer, None),
+            history: History::default(),
+            holdings: Holdings::default(),
+            testimony: Testimony::default(),
+            confirmed: Vec::new(),
+            unheard_hosts: Vec::new(),
             loss: self.told_loss.clone(),
         }
     }
@@ -361,16 +436,16 @@ impl Peers {
 
     /// Takes what servers of this cluster know of branches and seats. What others know serves only to find the peers, while this
     /// process lives.
-    fn learn_from_standings(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
+    fn learn_from_standings(&mut self, io: &mut dyn Io, nodes: &[NodeId]) -> Result<(), Fatal> {
         let mates = Vec::from_iter(self.peers.iter().filter(|(_, peer)| peer.is_mate).map(|(&node, _)| node));
         let (mut addresses, mut succeeded) = (AddressBook::default(), Vec::new());
-        for (&node, peer) in &self.peers {
+        for (node, peer) in nodes.iter().map(|node| (*node, &self.peers[node])) {
             for greeted @ Greeted { standing, .. } in peer.admitted.iter().chain(&peer.pending) {
                 let is_with = greeted.is_with(&self.identity);
                 if is_with {
                     self.own.learn(&*io.disk(), &standing.history)?;
                     addresses.learn(node, &greeted.address);
-                    standing.confirmed.iter().for_each(|(by, it)| self.confirmed.hear(by, it, &self.own.history));
+                    standing.confirmed.iter().for_each(|(by, it)| self.confirmed.hear(by, it, &self.own));
                 }
                 if is_with || self.identity.cluster.is_none() {
                     standing.moved.iter().for_each(|(node, address)| io.set_address(node, address));
@@ -393,8 +468,8 @@ impl Peers {
         Ok(self.learn(io, &addresses)?)
     }
 
-    /// Closes a peer's link if that is no longer fit, and admits its pending one if that has become so.
-    fn admit(&mut self, io: &mut dyn Io, node: NodeId) {
+    /// Closes a peer's link if that is no longer fit, and admits its pending one if that has become so. Returns whether it has.
+    fn admit(&mut self, io: &mut dyn Io, node: NodeId) -> bool {
         let own_tenure = self.tenure();
         let Peers { peers, identity, tenures, own, .. } = self;
         let peer = peers.get_mut(&node).expect("a peer");
@@ -407,7 +482,7 @@ impl Peers {
         let agrees =
             |it: &Standing| !it.history.branches.iter().flatten().any(|(&id, it)| own.history.has_bypassed(id, it));
         let is_fit = |it: &mut Greeted| it.is_with(identity) && has_seat(&it.standing) && agrees(&it.standing);
-        let Some(greeted) = peer.pending.take_if(is_fit) else { return };
+        let Some(greeted) = peer.pending.take_if(is_fit) else { return false };
         peer.shut_out(io);
         (peer.admitted, peer.heard, peer.saved) = (Some(greeted), io.now(), Tenures::default());
         peer.frames.clear();
@@ -417,27 +492,24 @@ impl Peers {
         }
         self.summons.iter_mut().for_each(|summons| summons.on_admitted(node));
         self.newly_admitted.push(node);
+        true
     }
 
     /// Sends a peer this server's standing, if that has changed. It overtakes what is queued.
     fn tell(&mut self, io: &mut dyn Io, node: NodeId) {
         let peer = &self.peers[&node];
-        if peer.greeted().is_none() {
-            return;
-        }
-        let (has_other, unheard_hosts) =
-            (peer.holds_its_seat(io.now()), self.unheard_hosts(node, peer.starting_since()));
-        let is_alone = peer.is_mate && self.is_alone_with(io.now(), node);
-        let pending = Standing { has_other, is_alone, unheard_hosts, ..self.standing(node) };
-        let history = History { branches: pending.history.branches.clone(), ..History::default() };
-        let (holdings, testimony, confirmed, unheard_hosts) = Default::default();
-        let (has_other, is_alone) = (false, false);
-        let admitted =
-            Standing { has_other, is_alone, history, holdings, testimony, confirmed, unheard_hosts, ..pending.clone() };
+        let admitted = peer.admitted.is_some().then(|| self.admitted_standing());
+        let pending = peer.pending.is_some().then(|| Standing {
+            has_other: peer.holds_its_seat(io.now()),
+            is_alone: peer.is_mate && self.is_alone_with(io.now(), node),
+            unheard_hosts: self.unheard_hosts(node, peer.starting_since()),
+            ..self.pending_standing(node)
+        });
         let peer = self.peers.get_mut(&node).expect("a peer");
-        for (greeted, standing) in [(&mut peer.admitted, admitted), (&mut peer.pending, pending)] {
-            if let Some(greeted) = greeted.as_mut().filter(|it| it.told.as_ref() != Some(&standing)) {
-                io.send(greeted.link, &Envelope::Standing(Box::new(greeted.told.insert(standing).clone())));
+        for (greeted, standing) in peer.admitted.iter_mut().zip(admitted).chain(peer.pending.iter_mut().zip(pending)) {
+            let news = self.own.for_peer(node).and_then(|all| greeted.told_branches.news(all));
+            if news.is_some() || greeted.told.as_ref() != Some(&standing) {
+                io.send(greeted.link, &Envelope::Standing(Box::new(greeted.told.insert(standing).clone()), news));
             }
         }
     }

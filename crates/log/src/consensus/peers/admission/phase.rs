@@ -206,14 +206,8 @@ impl Peers {
         };
         let witnesses = self.peers.values().filter_map(Peer::greeted).filter(|it| self.is_witness(it));
         let answers = witnesses.map(|it| (it.link.peer, it.answer())).chain([(self.me, own)]).collect();
-        RollCall {
-            me: self.me,
-            set: self.mate_ids().chain([self.me]).collect(),
-            servers: &self.servers,
-            answers,
-            hosts: self.hosts.as_ref(),
-            confirmed: &self.confirmed,
-        }
+        let set = self.mate_ids().chain([self.me]).collect();
+        RollCall::new(self.me, set, &self.servers, answers, self.hosts.as_ref(), &self.confirmed)
     }
 
     /// A server that seems unheard may have been refused for its history. That counts unless it is one that has never had the seat.
