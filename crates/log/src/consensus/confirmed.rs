@@ -64,8 +64,8 @@ impl ConfirmedWrites {
         self.furthest.values()
     }
 
-    pub(super) fn of(&self, log: Publisher) -> Option<&(Witness, ConfirmedWrite)> {
-        self.furthest.get(&log)
+    pub(super) fn by_log(&self) -> &BTreeMap<Publisher, (Witness, ConfirmedWrite)> {
+        &self.furthest
     }
 
     /// Lets one tick pass. A server that has stalled has not listened meanwhile.

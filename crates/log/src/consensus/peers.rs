@@ -158,6 +158,7 @@ pub(crate) struct Peers {
     identity: Identity,
     /// Those of every log.
     servers: BTreeMap<Publisher, Vec<NodeId>>,
+    own_logs: BTreeSet<Publisher>,
     /// The logs that are on their way to other servers.
     moving: BTreeSet<Publisher>,
     phase: Phase,
@@ -240,6 +241,7 @@ impl Peers {
             fence: Fence::recover(io)?,
             identity: identity.with_entries(has_entries),
             servers: BTreeMap::new(),
+            own_logs: BTreeSet::new(),
             moving: BTreeSet::new(),
             phase: Phase::Starting { obstacle: None, since: io.now(), is_undone: false },
             has_first_tenure: false,
@@ -273,7 +275,9 @@ impl Peers {
 
     /// Takes note of which log servers there are in a layout, which logs they have, and which have moved.
     pub(crate) fn follow(&mut self, io: &mut dyn Io, layout: &Layout) -> io::Result<()> {
-        let (me, own, set) = (self.me, layout.logs_at(self.me), layout.set_of(self.me));
+        let (me, set) = (self.me, layout.set_of(self.me));
+        self.own_logs = layout.logs_at(me).iter().copied().collect();
+        let own = &self.own_logs;
         for (id, mut peer) in self.peers.extract_if(.., |id, _| !layout.nodes.contains_key(id)) {
             let greeted = peer.admitted.iter().chain(&peer.pending).map(|greeted| greeted.link);
             let links = BTreeSet::from_iter(greeted.chain(peer.dialer.as_ref().and_then(ReconnectingLink::link)));

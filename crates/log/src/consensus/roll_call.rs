@@ -146,13 +146,12 @@ pub(super) struct RollCall<'a> {
     /// It and its mates.
     set: BTreeSet<NodeId>,
     servers: &'a BTreeMap<Publisher, Vec<NodeId>>,
+    own_logs: &'a BTreeSet<Publisher>,
     /// With its own.
     answers: BTreeMap<NodeId, Answer<'a>>,
     hosts: Option<&'a HostWitnesses>,
     confirmed: &'a ConfirmedWrites,
-    /// The rest is worked out of those once, so that no check goes through all answers for each log.
-    own_logs: Vec<(&'a Publisher, &'a Vec<NodeId>)>,
-    /// Where each log ends in the answers that have it.
+    /// Where each log ends in the answers that have it. This and the next are worked out once, so that no check goes through all answers for each log.
     ends: BTreeMap<Publisher, Vec<EntryId>>,
     outdated: BTreeSet<NodeId>,
 }
@@ -161,12 +160,11 @@ impl<'a> RollCall<'a> {
     pub(super) fn new(
         me: NodeId,
         set: BTreeSet<NodeId>,
-        servers: &'a BTreeMap<Publisher, Vec<NodeId>>,
+        (servers, own_logs): (&'a BTreeMap<Publisher, Vec<NodeId>>, &'a BTreeSet<Publisher>),
         answers: BTreeMap<NodeId, Answer<'a>>,
         hosts: Option<&'a HostWitnesses>,
         confirmed: &'a ConfirmedWrites,
     ) -> Self {
-        let own_logs = servers.iter().filter(|(_, servers)| servers.contains(&me)).collect();
         let mut ends = BTreeMap::<_, Vec<_>>::new();
         for (&log, own) in answers.values().flat_map(|answer| &answer.history.logs) {
             ends.entry(log).or_default().push(own.end);
@@ -188,7 +186,7 @@ impl<'a> RollCall<'a> {
             return Ok(());
         }
         let holds_cuts = cut_servers.contains(&self.me);
-        let asked = self.servers.iter().filter(|&(&log, _)| holds_cuts || log == Publisher::Cuts);
+        let asked = self.servers.iter().take_while(|&(&log, _)| holds_cuts || log == Publisher::Cuts);
         let lacking = asked.filter(|&(&log, servers)| !self.has_two_sealed(log, servers));
         require_none(lacking.flat_map(|(&log, servers)| servers.iter().filter(move |&&it| !self.is_sealed(log, it))))?;
         if !holds_cuts {
@@ -320,7 +318,7 @@ impl<'a> RollCall<'a> {
     }
 
     fn own_logs(&self) -> impl Iterator<Item = (&Publisher, &Vec<NodeId>)> {
-        self.own_logs.iter().copied()
+        self.own_logs.iter().map(|log| (log, &self.servers[log]))
     }
 
     /// The branch that the server is to begin once it may go on, for the logs of which another server is starting too.

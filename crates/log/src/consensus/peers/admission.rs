@@ -342,20 +342,18 @@ impl Peers {
         let mut hello = self.pending_standing(peer);
         hello.history.branches = self.own.for_peer(peer).map(|all| all.map(|(id, it)| (id, it.clone())).collect());
         let Testimony { heads, successions, .. } = &self.testimony;
-        let heads = self.logs_for(peer).filter_map(|log| Some((log, *heads.get(&log)?))).collect();
+        let heads = self.for_peer(peer, heads).into_iter().map(|(&log, &head)| (log, head)).collect();
         Standing { testimony: Testimony { heads, successions: successions.clone(), ..self.testimony }, ..hello }
     }
 
-    /// The logs that a peer wants to hear of in a roll call.
-    fn logs_for(&self, peer: NodeId) -> impl Iterator<Item = Publisher> {
+    /// What a map has for the logs that a peer wants to hear of in a roll call. It goes through the few, be those its own or the peer's.
+    fn for_peer<'a, T>(&'a self, peer: NodeId, all: &'a BTreeMap<Publisher, T>) -> Vec<(&'a Publisher, &'a T)> {
         let Peer { holds_cuts, logs, .. } = &self.peers[&peer];
-        let mut wanted = self.moving.clone();
         if *holds_cuts {
-            wanted.extend(self.servers.keys())
-        } else {
-            wanted.extend(logs)
+            return all.iter().filter(|(log, _)| self.servers.contains_key(log) || self.moving.contains(log)).collect();
         }
-        wanted.into_iter()
+        let wanted = BTreeSet::from_iter(logs.iter().chain(&self.moving));
+        wanted.into_iter().filter_map(|log| all.get_key_value(log)).collect()
     }
 
     fn pending_standing(&self, peer: NodeId) -> Standing {
@@ -363,7 +361,7 @@ impl Peers {
         Standing {
             history: History { branches: None, logs: logs.clone(), seats: seats.clone() },
             holdings: self.holdings,
-            confirmed: self.logs_for(peer).filter_map(|log| self.confirmed.of(log)).cloned().collect(),
+            confirmed: self.for_peer(peer, self.confirmed.by_log()).into_iter().map(|(_, it)| it.clone()).collect(),
             unheard_hosts: self.unheard_hosts(peer, None),
             ..self.admitted_standing()
         }

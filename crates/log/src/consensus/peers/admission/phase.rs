@@ -207,7 +207,7 @@ impl Peers {
         let witnesses = self.peers.values().filter_map(Peer::greeted).filter(|it| self.is_witness(it));
         let answers = witnesses.map(|it| (it.link.peer, it.answer())).chain([(self.me, own)]).collect();
         let set = self.mate_ids().chain([self.me]).collect();
-        RollCall::new(self.me, set, &self.servers, answers, self.hosts.as_ref(), &self.confirmed)
+        RollCall::new(self.me, set, (&self.servers, &self.own_logs), answers, self.hosts.as_ref(), &self.confirmed)
     }
 
     /// A server that seems unheard may have been refused for its history. That counts unless it is one that has never had the seat.
