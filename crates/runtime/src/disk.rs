@@ -70,6 +70,11 @@ pub trait Disk: Send + Sync {
     /// A number that is the same for all disks, in any process, which share those bytes. `None` if that is not known.
     fn volume(&self) -> Option<u64>;
 
+    /// How many threads may wait for it at once, to good effect. A simulated one takes one, so that a seed replays.
+    fn queue_depth(&self) -> usize {
+        1
+    }
+
     /// Fails with `StorageFull` unless a compaction, which can wait, may write so much and leave some room to what cannot.
     fn check_room_to_compact(&self, bytes: u64) -> io::Result<()> {
         let has_room = self.free_bytes()? >= bytes + bytes.min(KEPT_FROM_COMPACTION_BYTES);

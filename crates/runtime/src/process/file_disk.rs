@@ -38,6 +38,7 @@ const WRITEBACK_INTERVAL: Duration = Duration::from_millis(100);
 const PADDING_BYTES: usize = 128 << 10;
 /// How many folders above a node's own may have gained an entry on its way: the nodes', the cluster's, and its parent.
 const NEW_PARENTS: usize = 3;
+const QUEUE_DEPTH: usize = 8;
 
 /// A node's folder.
 pub struct FileDisk {
@@ -222,6 +223,10 @@ impl Disk for FileDisk {
     fn free_bytes(&self) -> io::Result<u64> {
         let usage = rustix::fs::fstatvfs(&self.folder.handle)?;
         Ok(usage.f_bavail * usage.f_frsize)
+    }
+
+    fn queue_depth(&self) -> usize {
+        QUEUE_DEPTH
     }
 
     /// A device's number is unique for as long as its kernel runs, even across containers.
