@@ -18,7 +18,7 @@ use crate::{
     replica::{Replica, examine},
     storage::{
         LogFiles, LogStore, NAMES_DRAFT, Parking, Snapshot, SourceNames, Wal, WalEnd, departures, read_source_names,
-        survey, write_source_names,
+        side_by_side, survey, write_source_names,
     },
 };
 
@@ -54,9 +54,11 @@ pub(crate) fn recover(
     Wal::remove_repeats(&*disk)?;
     let mut found = BTreeMap::new();
     departures::read(&*disk)?.keys().try_for_each(|log| departures::clear(&*disk, log))?;
-    for (log, members) in logs_of(&*disk, catalog, me)? {
-        let files = LogFiles::new(disk.clone(), name(catalog, log));
-        let (store, state) = open(log, files, policy(catalog, log, me), outlet)?;
+    let opened = side_by_side(&*disk, logs_of(&*disk, catalog, me)?, |(log, members)| {
+        open(log, LogFiles::new(disk.clone(), name(catalog, log))).map(|opened| (log, members, opened))
+    })?;
+    for (log, members, (stream, store, state)) in opened {
+        outlet.offer(log, stream.with_policy(policy(catalog, log, me)));
         found.insert(log, (members, store, state));
     }
     let names = read_source_names(&*disk)?;
@@ -210,7 +212,8 @@ pub(crate) fn add_log(
     outlet: &mut Outlet,
     (log, members): (Publisher, Members),
 ) -> Result<Replica, Fatal> {
-    let (mut store, state) = open(log, LogFiles::new(io.disk(), name(catalog, log)), policy(catalog, log, me), outlet)?;
+    let (stream, mut store, state) = open(log, LogFiles::new(io.disk(), name(catalog, log)))?;
+    outlet.offer(log, stream.with_policy(policy(catalog, log, me)));
     examine(log, &store)?;
     store.remove_leftovers(false)?;
     Ok(Replica::new(log, Group::new(log, members, me, store, catalog.layout.slack)?, state)?)
@@ -249,13 +252,10 @@ fn policy(catalog: &Catalog, log: Publisher, me: NodeId) -> Policy {
     Policy::new(&catalog.layout, log, turn, me)
 }
 
-/// Offers a log's stream, and reads all that it has outside the write-ahead log.
-fn open(log: Publisher, files: LogFiles, policy: Policy, outlet: &mut Outlet) -> Result<(LogStore, State), Fatal> {
+/// Reads a log's stream, and all that it has outside the write-ahead log.
+fn open(log: Publisher, files: LogFiles) -> Result<(Stream, LogStore, State), Fatal> {
     departures::forget(&*files.disk, &files.log)?;
-    outlet.offer(
-        log,
-        Stream::recover(files.disk.clone(), &format!("{}{}", survey::STREAM, files.log))?.with_policy(policy),
-    );
+    let stream = Stream::recover(files.disk.clone(), &format!("{}{}", survey::STREAM, files.log))?;
     let (mut store, state) = read_log(log, files.clone()).map_err(|error| match is_media_error(&error) {
         true => Fatal::BadFile(format!("a file of {} cannot be read: {error}", files.log)),
         false => error.into(),
@@ -263,7 +263,7 @@ fn open(log: Publisher, files: LogFiles, policy: Policy, outlet: &mut Outlet) ->
     for parked in parked_under(log, &store.files) {
         parked.replay_parked(|vote, range| store.replay(vote, range))?;
     }
-    Ok((store, state))
+    Ok((stream, store, state))
 }
 
 /// A log's snapshot and archive, and the snapshot's state without a source's rows.

@@ -25,6 +25,7 @@ mod durable_length;
 mod entries;
 mod note_files;
 mod row_files;
+mod side_by_side;
 pub(crate) mod small_file;
 mod snapshot;
 mod source_names;
@@ -49,6 +50,7 @@ pub(crate) use durable_length::WalEnd;
 pub(crate) use entries::{Entry, EntryRange};
 pub(crate) use note_files::NoteFiles;
 pub(crate) use row_files::{OpenRowFile, RowFile};
+pub(crate) use side_by_side::side_by_side;
 pub(crate) use snapshot::{
     Anchor, Assembler, Checkpoint, Image, Loaded, Page, Remains, Snapshot, SnapshotChunk, read_unpaged,
 };

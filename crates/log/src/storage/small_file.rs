@@ -9,7 +9,7 @@ use super::unreadable;
 
 /// Its value, unless it is missing or damaged.
 pub(crate) fn read<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Option<T>> {
-    if !disk.list()?.iter().any(|found| found == name) {
+    if !disk.list_prefixed(name)?.iter().any(|found| found == name) {
         return Ok(None);
     }
     match record::Scan::new(&*disk.open(name)?).next_payload() {

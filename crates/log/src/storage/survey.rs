@@ -9,7 +9,7 @@ use std::io;
 
 use cutwater_runtime::{Disk, File};
 
-use super::{Wal, archive, archive_index, damaged, row_files, snapshot, suspect_rows, wal};
+use super::{Wal, archive, archive_index, damaged, row_files, side_by_side, snapshot, suspect_rows, wal};
 
 /// What the names of streams' files begin with. Those are derived, and rebuilt when in doubt.
 pub(crate) const STREAM: &str = "stream-";
@@ -62,10 +62,8 @@ pub(crate) fn survey_all(disk: &dyn Disk) -> io::Result<Vec<BadFile>> {
 }
 
 fn survey_files(disk: &dyn Disk, reads_all: bool) -> io::Result<Vec<BadFile>> {
-    let mut bad_files = Vec::new();
-    for name in
-        disk.list()?.into_iter().filter(|name| is_relied_on(name) && (reads_all || !name.ends_with(row_files::KIND)))
-    {
+    let is_read = |name: &String| is_relied_on(name) && (reads_all || !name.ends_with(row_files::KIND));
+    let bad_files = side_by_side(disk, disk.list()?.into_iter().filter(is_read), |name| {
         let named = |error: io::Error| io::Error::new(error.kind(), format!("{name}: {error}"));
         let read = match disk.open(&name) {
             Ok(file) => {
@@ -79,11 +77,11 @@ fn survey_files(disk: &dyn Disk, reads_all: bool) -> io::Result<Vec<BadFile>> {
             Err(error) => Err(error),
         };
         match read {
-            Err(error) if cutwater_runtime::is_media_error(&error) => bad_files.push(BadFile { name, error }),
-            other => other.map_err(named)?,
+            Err(error) if cutwater_runtime::is_media_error(&error) => Ok(Some(BadFile { name, error })),
+            other => other.map(|()| None).map_err(named),
         }
-    }
-    Ok(bad_files)
+    });
+    Ok(bad_files?.into_iter().flatten().collect())
 }
 
 fn is_relied_on(name: &str) -> bool {

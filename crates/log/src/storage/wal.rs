@@ -20,7 +20,7 @@ use cutwater_runtime::{Disk, File, Instant, Io, Job, record};
 use cutwater_topology::Publisher;
 
 use super::{
-    EntryRange, LogFiles, Vote, WalEnd, durable_length, number_of, survey,
+    EntryRange, LogFiles, Vote, WalEnd, durable_length, number_of, side_by_side, survey,
     wal_file::{self, WalFile},
 };
 
@@ -171,7 +171,7 @@ impl Wal {
         self.durable = self.written;
         self.bytes_since_checkpoint = 0;
         let (disk, name) = (&self.files.disk, self.files.name(self.number, KIND));
-        archives.iter().try_for_each(|archive| archive.sync())?;
+        side_by_side(&**disk, archives, |archive| archive.sync())?;
         let lengths = durable_length::create(&self.files, self.number)?;
         // A start that finds no room must fail while its file is still a draft.
         lengths.prepare_for(1)?;
