@@ -89,9 +89,14 @@ impl History {
         branches.any(|(&id, branch)| branch.is_taken && is_earlier(branch) && other.has_bypassed(id, branch))
     }
 
-    fn refutes(&self, other: &History) -> bool {
-        let mut branches = self.branches.iter().flatten();
-        branches.any(|(&id, branch)| (branch.is_taken || self.is_beyond(branch)) && other.has_bypassed(id, branch))
+    /// Whether it has used any of its branches that another has gone on without.
+    pub fn refutes(&self, other: &History) -> bool {
+        self.branches.iter().flatten().any(|(&id, branch)| self.refutes_by(id, branch, other))
+    }
+
+    /// The same for one of them. If the other has seats, only a branch with one of those can show that.
+    pub fn refutes_by(&self, id: BranchId, branch: &Branch, other: &History) -> bool {
+        (branch.is_taken || self.is_beyond(branch)) && other.has_bypassed(id, branch)
     }
 }
 

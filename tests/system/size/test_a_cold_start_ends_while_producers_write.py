@@ -22,7 +22,7 @@ FILES = {
 @pytest.mark.slow
 @pytest.mark.parametrize(
     "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(1058, match="not back after")), False],
+    [pytest.param(True, marks=pytest.mark.bug(1058)), False],
     ids=["trigger", "control"],
 )
 def test_a_cold_start_ends_while_producers_write(trigger):

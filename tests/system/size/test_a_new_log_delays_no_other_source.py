@@ -25,7 +25,7 @@ def files(sources):
 @pytest.mark.timeout(700)
 @pytest.mark.parametrize(
     "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(1060, match="diffs took over 2 s")), False],
+    [pytest.param(True, marks=pytest.mark.bug(1060)), False],
     ids=["trigger", "control"],
 )
 def test_a_new_log_delays_no_other_source(trigger):

@@ -35,7 +35,7 @@ def cost_of_a_restart(sources: int) -> tuple[float, float]:
 @pytest.mark.timeout(300)
 @pytest.mark.parametrize(
     "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(1059, match="restart")), False],
+    [pytest.param(True, marks=pytest.mark.bug(1059)), False],
     ids=["trigger", "control"],
 )
 def test_a_restart_costs_no_more_than_its_sources(trigger: bool) -> None:

@@ -104,6 +104,15 @@ impl OwnHistory {
         self.history.branches.is_some().then(|| self.of_seats([self.me, peer]))
     }
 
+    /// As [`History::is_forked_from`], without a look at the branches of third sets.
+    pub(super) fn is_forked_from(&self, theirs: &History) -> bool {
+        if theirs.seats.is_empty() {
+            return self.history.is_forked_from(theirs);
+        }
+        let mut shared = self.of_seats(theirs.seats.keys().copied());
+        theirs.refutes(&self.history) || shared.any(|(id, branch)| self.history.refutes_by(id, branch, theirs))
+    }
+
     /// Whether it has gone on without a write.
     pub(super) fn undoes(&self, write: &ConfirmedWrite) -> bool {
         let ids = self.index.by_log.get(&write.log).into_iter().flatten().rev();
@@ -111,8 +120,9 @@ impl OwnHistory {
     }
 
     /// Each of the branches in which any of these servers has a seat, once.
-    fn of_seats<const N: usize>(&self, seats: [NodeId; N]) -> impl Iterator<Item = (BranchId, &Branch)> {
-        let ids = BTreeSet::from_iter(seats.iter().filter_map(|seat| self.index.by_seat.get(seat)).flatten().copied());
+    fn of_seats(&self, seats: impl IntoIterator<Item = NodeId>) -> impl Iterator<Item = (BranchId, &Branch)> {
+        let ids =
+            BTreeSet::from_iter(seats.into_iter().filter_map(|seat| self.index.by_seat.get(&seat)).flatten().copied());
         ids.into_iter().filter_map(|id| self.branch(id))
     }
 
@@ -209,10 +219,39 @@ impl OwnHistory {
 mod tests {
     use std::sync::Arc;
 
-    use cutwater_protocol::LogEnd;
+    use cutwater_protocol::{Ancestry, ClusterId, LogEnd, Position};
     use cutwater_runtime::simulated::SimulatedDisk;
+    use cutwater_topology::SourceId;
 
     use super::*;
+
+    #[test]
+    fn the_few_branches_that_it_looks_at_judge_a_write_as_all_do_and_outlast_a_restart() {
+        let (disk, mut rng, me) = (SimulatedDisk::new(0), fastrand::Rng::with_seed(1059), NodeId(0));
+        let (log, at) = (|set| Publisher::Source(SourceId(set)), |index| EntryId { term: 1, index });
+        let mut starts = Vec::from_iter((1..4).flat_map(|set| (0..60).map(move |start| (set, 2 * start))));
+        rng.shuffle(&mut starts);
+        let branch = |&(set, index): &(usize, u64)| {
+            let (starts, seats) = (Arc::new([(log(set), at(index))].into()), [(NodeId(set), Incarnation(0))].into());
+            (BranchId(index * 7919 % 1000 + 1000 * set as u64), Branch { starts, seats, is_taken: true })
+        };
+        let of = |branches| History { branches: Some(branches), ..History::default() };
+        let mut own = OwnHistory { history: of(Branches::new()), ..OwnHistory::recover(&disk, me) };
+        starts.iter().for_each(|start| own.learn(&disk, &of([branch(start)].into())).unwrap());
+        assert_eq!(own.version, 0, "other sets' branches are saved together");
+        own.save_news(&disk).unwrap();
+        let (restarted, mut undone) = (OwnHistory::recover(&disk, me), 0);
+        for (known, index) in (0..125).step_by(5).flat_map(|known| (known..known + 6).map(move |index| (known, index)))
+        {
+            let history = of(starts.iter().filter(|&&(_, start)| start < known).map(branch).collect());
+            let ancestry = Arc::new(Ancestry::new(ClusterId(1), NodeId(2), &history));
+            let write = ConfirmedWrite { log: log(2), entry: at(index), position: Position(1), ancestry };
+            assert_eq!([own.undoes(&write), restarted.undoes(&write)], [write.is_undone_by(&own.history); 2]);
+            undone += usize::from(own.undoes(&write));
+        }
+        assert!((25..125).contains(&undone), "{undone}");
+        assert_eq!(restarted.for_peer(NodeId(2)).unwrap().count(), 60);
+    }
 
     #[test]
     fn a_branch_that_was_given_up_is_not_taken_back_from_a_mate() {

@@ -401,7 +401,7 @@ impl Peers {
             return greeted.standing.stage == Stage::Undone
                 || taken.any(|(&id, branch)| branch.is_taken && theirs.has_bypassed(id, branch));
         }
-        greeted.is_with(&self.identity) && self.history().is_forked_from(theirs)
+        greeted.is_with(&self.identity) && self.own.is_forked_from(theirs)
     }
 
     /// Whether a peer's word counts in a roll call: it is of this cluster or has none, and is not known to have a successor.
