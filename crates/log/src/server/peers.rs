@@ -43,18 +43,29 @@ impl LogServer {
 
     /// Gives the logs those messages of recovery whose senders' tenures have been [saved](crate::consensus::Peers::is_saved).
     pub(super) fn deliver_recovery_messages(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
-        for ((peer, log, is_request), message) in std::mem::take(&mut self.recovery_messages) {
-            let Some(replica) = self.find(log) else { continue };
-            self.resting.wake(replica);
-            let [one, other] = self.replicas[replica].group.members.other_than(self.me);
-            let third = if one == peer { other } else { one };
-            if !self.peers.is_saved(io.now(), peer, third) {
-                self.recovery_messages.insert((peer, log, is_request), message);
-                continue;
-            }
-            self.replicas[replica].group.on_message(io, peer, message, &self.wal, &mut self.peers)?;
+        let mut waiting = std::mem::take(&mut self.recovery_messages).into_iter();
+        waiting.try_for_each(|((peer, log, _), message)| self.deliver_recovery_message(io, peer, log, message))
+    }
+
+    /// The same for one, which takes the place of any of its kind that waits.
+    fn deliver_recovery_message(
+        &mut self,
+        io: &mut dyn Io,
+        peer: NodeId,
+        log: Publisher,
+        message: PeerMessage,
+    ) -> Result<(), Fatal> {
+        let Some(replica) = self.find(log) else { return Ok(()) };
+        self.resting.wake(replica);
+        let [one, other] = self.replicas[replica].group.members.other_than(self.me);
+        let third = if one == peer { other } else { one };
+        let kind = (peer, log, matches!(message, PeerMessage::RecoveryRequest));
+        if !self.peers.is_saved(io.now(), peer, third) {
+            self.recovery_messages.insert(kind, message);
+            return Ok(());
         }
-        Ok(())
+        self.recovery_messages.remove(&kind);
+        self.replicas[replica].group.on_message(io, peer, message, &self.wal, &mut self.peers)
     }
 
     fn on_disconnect(&mut self, peer: NodeId) {
@@ -139,9 +150,7 @@ impl LogServer {
                 self.resting.wake(replica);
                 match &message {
                     PeerMessage::RecoveryRequest | PeerMessage::RecoveryState { .. } => {
-                        let is_request = matches!(message, PeerMessage::RecoveryRequest);
-                        self.recovery_messages.insert((peer, log, is_request), message);
-                        return self.deliver_recovery_messages(io);
+                        return self.deliver_recovery_message(io, peer, log, message);
                     }
                     PeerMessage::Raft(bytes) if bytes.len() > HEARTBEAT_BYTES => {
                         self.disk.count_replicated(bytes.len())
