@@ -3,7 +3,7 @@
 //! A reader that keeps up is served from the tail in memory, and one that does not from disk, a few blocks at a time.
 //! All that is kept for a reader is its position, as for a consumer of Kafka, so a slow one costs the publisher nothing
 //! and delays nobody. Hundreds that are behind at once, as after a restart of the cluster, share a budget for each poll
-//! in round robin, so that a log server still answers writes.
+//! in round robin, so that a log server still answers writes. The cut log and the registry have one each, as all else waits for them.
 //!
 //! A log server may have thousands of streams, of which few have rows in a cut. The others are *quiet*: the outlet itself adds
 //! each cut to those that are read, and to the rest once they are asked for. A poll passes over them.
@@ -51,8 +51,8 @@ pub struct Outlet {
     /// The cut that the quiet streams have reached.
     passed: Cut,
     subscriptions: BTreeMap<Link, Publisher>,
-    /// The first reader that is behind for which the last poll had nothing left.
-    next_behind: Option<ReaderId>,
+    /// For each budget, the first reader that is behind for which the last poll had nothing left.
+    next_behind: [Option<ReaderId>; 3],
     /// The last cut that ends a batch.
     batch_end: Cut,
     /// What relays have yet to be told.
@@ -348,7 +348,7 @@ impl Outlet {
     /// Serves the readers, and compacts.
     pub fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         let (now, mut deadline, mut batches) = (io.now(), Instant::NEVER, 0);
-        let mut budget = CatchUpBudget { first: self.next_behind.take(), left: CATCH_UP_BYTES, next: None };
+        let mut budgets = self.next_behind.map(|first| CatchUpBudget { first, left: CATCH_UP_BYTES, next: None });
         while let Some(&(_, publisher)) = self.timers.first().filter(|&&(due, _)| due <= now) {
             self.timers.pop_first();
             self.polled.insert(publisher);
@@ -364,6 +364,7 @@ impl Outlet {
                 let batch_is_due = !*is_dirty && batch.end_at(content.extent.upper, self.batch_end, now);
                 for (&link, reader) in readers.iter_mut() {
                     if !reader.caught_up {
+                        let budget = &mut budgets[CatchUpBudget::index(publisher)];
                         *is_dirty |= stream.discard_if_damaged(budget.serve(io, (publisher, link), reader, content))?;
                     } else if batch_is_due || !reader.in_batches {
                         batches += usize::from(reader.in_batches);
@@ -382,7 +383,7 @@ impl Outlet {
             deadline = deadline.min(if *is_dirty { now } else { due });
         }
         passed_over.iter().for_each(|publisher| _ = self.polled.remove(publisher));
-        self.next_behind = budget.next;
+        self.next_behind = budgets.map(|budget| budget.next);
         Ok(self.timers.first().map_or(deadline, |&(due, _)| due.min(deadline)))
     }
 }
@@ -408,6 +409,14 @@ impl Offer {
 }
 
 impl CatchUpBudget {
+    fn index(publisher: Publisher) -> usize {
+        match publisher {
+            Publisher::Cuts => 0,
+            Publisher::Registry => 1,
+            Publisher::Source(_) | Publisher::Program(_) => 2,
+        }
+    }
+
     /// Gives a reader that is behind its turn, if that has come. Returns whether it could be sent more at once.
     fn serve(&mut self, io: &mut dyn Io, id: ReaderId, reader: &mut Reader, content: &Content) -> Result<bool, Fatal> {
         let credit = reader.credit;
@@ -599,39 +608,64 @@ mod tests {
     use super::*;
     use crate::{Delta, follower::tests::IdleRole};
 
-    #[test]
-    fn many_readers_that_are_behind_are_served_in_turn_and_not_in_one_poll() {
-        const READERS: usize = 100;
+    const READERS: usize = 100;
+    const SOURCE: Publisher = Publisher::Source(cutwater_topology::SourceId(0));
+
+    /// Runs a test on an outlet with large streams of the cut log and of a source. It is also given a way to subscribe a reader.
+    fn with_large_streams(test: impl FnOnce(&mut Outlet, &mut dyn Io, &dyn Fn(&mut Outlet, &mut dyn Io, Publisher))) {
         let mut world = World::new(0);
         let [publisher, reader] = ["publisher", "reader"].map(|name| world.add(name, |_| Ok(IdleRole)));
         world.with(publisher, |_: &mut IdleRole, io| {
-            let (mut outlet, mut rows) = (Outlet::default(), ChangesBuilder::default());
-            (0..200_000).for_each(|row| rows.push_values(Sign::Insert, [Value::Number(row << 32)]));
-            let mut stream = Stream::recover(io.disk(), "stream").unwrap();
-            let snapshot = Delta { cut: Cut(1), changes: vec![(0, rows.finish())] };
-            stream.begin(io, Epoch { began: 1, nonce: 1 }, &Lineage::default(), snapshot).unwrap();
-            outlet.offer(Publisher::Cuts, stream);
-            let selections = vec![Selection::all(0, 0)];
-            let request = Request::Subscribe {
-                publisher: Publisher::Cuts,
-                selections,
-                after: None,
-                wanted: None,
-                marks: Marks::default(),
-                in_batches: false,
-                is_standby: false,
-                in_short_turns: false,
-            };
-            for _ in 0..READERS {
+            let mut outlet = Outlet::default();
+            for (publisher, name) in [(Publisher::Cuts, "cuts"), (SOURCE, "source")] {
+                let mut rows = ChangesBuilder::default();
+                (0..200_000).for_each(|row| rows.push_values(Sign::Insert, [Value::Number(row << 32)]));
+                let mut stream = Stream::recover(io.disk(), name).unwrap();
+                let snapshot = Delta { cut: Cut(1), changes: vec![(0, rows.finish())] };
+                stream.begin(io, Epoch { began: 1, nonce: 1 }, &Lineage::default(), snapshot).unwrap();
+                outlet.offer(publisher, stream);
+            }
+            test(&mut outlet, io, &|outlet, io, publisher| {
+                let request = Request::Subscribe {
+                    publisher,
+                    selections: vec![Selection::all(0, 0)],
+                    after: None,
+                    wanted: None,
+                    marks: Marks::default(),
+                    in_batches: false,
+                    is_standby: false,
+                    in_short_turns: false,
+                };
                 let link = io.connect(reader, Service::Stream);
                 outlet.handle(io, link, Event::Received(cutwater_runtime::encode(&request).into())).unwrap();
-            }
-            let served =
-                |outlet: &Outlet| outlet.offers[&Publisher::Cuts].readers.values().filter(|r| r.credit <= 0).count();
+            });
+        });
+    }
+
+    /// How many readers of a stream have used up their credit.
+    fn served(outlet: &Outlet, publisher: Publisher) -> usize {
+        outlet.offers[&publisher].readers.values().filter(|reader| reader.credit <= 0).count()
+    }
+
+    #[test]
+    fn many_readers_that_are_behind_are_served_in_turn_and_not_in_one_poll() {
+        with_large_streams(|outlet, io, subscribe| {
+            (0..READERS).for_each(|_| subscribe(outlet, io, Publisher::Cuts));
             outlet.poll(io).unwrap();
-            assert!((1..READERS / 2).contains(&served(&outlet)));
+            assert!((1..READERS / 2).contains(&served(outlet, Publisher::Cuts)));
             assert!((0..READERS).any(|_| outlet.poll(io).unwrap() == Instant::NEVER));
-            assert_eq!(served(&outlet), READERS);
+            assert_eq!(served(outlet, Publisher::Cuts), READERS);
+        });
+    }
+
+    #[test]
+    fn a_reader_of_the_cut_log_does_not_wait_for_a_round_of_the_sources_readers() {
+        with_large_streams(|outlet, io, subscribe| {
+            (0..READERS).for_each(|_| subscribe(outlet, io, SOURCE));
+            outlet.poll(io).unwrap();
+            subscribe(outlet, io, Publisher::Cuts);
+            outlet.poll(io).unwrap();
+            assert!(served(outlet, SOURCE) < READERS && served(outlet, Publisher::Cuts) == 1);
         });
     }
 }
