@@ -31,7 +31,7 @@ const BLOCKS_PER_TURN: usize = 16;
 /// The same while it loads, if it has asked for short turns.
 const BLOCKS_PER_SHORT_TURN: usize = 1;
 /// And about how much all the readers that are behind are served together.
-const CATCH_UP_BYTES: isize = cutwater_runtime::mib(16) as isize;
+const CATCH_UP_BYTES: isize = cutwater_runtime::mib(2) as isize;
 /// A log server has hundreds of readers that take batches. Once a poll has sent so many, the other streams' wait for the next.
 const BATCHES_PER_TURN: usize = 8;
 /// Compaction waits for a reader below the floor while that reader is served at least this often.
