@@ -151,7 +151,7 @@ impl<'a> Balancer<'a> {
 
     fn rivalry(&self, node: &Placed) -> Rivalry {
         let others = self.nodes.iter().filter(|other| other.family != node.family);
-        node.duty.rivalry(others.map(|other| (other.duty, other.host)))
+        node.duty.rivalry(self.loads.hosts, others.map(|other| (other.duty, other.host)))
     }
 
     fn family(&self, &Placed { family, .. }: &Placed) -> impl Iterator<Item = &Placed> {

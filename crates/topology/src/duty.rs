@@ -4,9 +4,7 @@
 //! between storms do not show that. So a shard's copy keeps away from the same copy of other shards, and then from the servers,
 //! which a storm would starve. A standby rests in a storm, and may be beside a log server.
 
-use std::collections::BTreeMap;
-
-use crate::{NodeKind, Shard};
+use crate::{Host, NodeKind, Shard};
 
 /// What a node does in a storm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,11 +29,13 @@ pub enum Duty {
 pub(crate) struct Rivals {
     shards: usize,
     servers: usize,
+    /// The fewer, the fewer tenants fail over when the zone is lost.
+    shards_in_zone: usize,
 }
 
 /// A node's rivals, by host.
 #[derive(Default)]
-pub(crate) struct Rivalry(BTreeMap<usize, Rivals>);
+pub(crate) struct Rivalry(Vec<Rivals>);
 
 impl Duty {
     /// That of a kind of node.
@@ -51,20 +51,23 @@ impl Duty {
     }
 
     /// Given the duties and hosts of the other nodes.
-    pub(crate) fn rivalry(self, others: impl Iterator<Item = (Duty, usize)>) -> Rivalry {
-        let mut rivalry = Rivalry::default();
-        let Duty::Shard { copy, .. } = self else { return rivalry };
+    pub(crate) fn rivalry(self, hosts: &[Host], others: impl Iterator<Item = (Duty, usize)>) -> Rivalry {
+        let Duty::Shard { copy, .. } = self else { return Rivalry::default() };
+        let mut rivals = vec![Rivals::default(); hosts.len()];
         for (other, host) in others {
-            let rivals = rivalry.0.entry(host).or_default();
-            rivals.shards += usize::from(other == self);
-            rivals.servers += usize::from(other == Duty::Gateway || other == Duty::Log && copy == 0);
+            rivals[host].servers += usize::from(other == Duty::Gateway || other == Duty::Log && copy == 0);
+            if other == self {
+                rivals[host].shards += 1;
+                let in_zone = hosts.iter().zip(&mut rivals).filter(|(it, _)| it.zone == hosts[host].zone);
+                in_zone.for_each(|(_, rivals)| rivals.shards_in_zone += 1);
+            }
         }
-        rivalry
+        Rivalry(rivals)
     }
 }
 
 impl Rivalry {
     pub(crate) fn on(&self, host: usize) -> Rivals {
-        self.0.get(&host).copied().unwrap_or_default()
+        self.0.get(host).copied().unwrap_or_default()
     }
 }

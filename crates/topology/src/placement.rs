@@ -292,7 +292,7 @@ impl Placer<'_> {
         let mut duties = Vec::from_iter(self.nodes.iter().map(|(_, kind, host)| (Duty::of(kind), *host)));
         for (&shard, siblings) in shards.iter().zip(copies) {
             let duty = Duty::of(&NodeKind::Query { shard, copy });
-            let rivalry = duty.rivalry(duties.iter().copied());
+            let rivalry = duty.rivalry(self.hosts, duties.iter().copied());
             let host = self.loads.best_among_rivals(siblings, &rivalry, |_| true).expect("a host");
             self.loads.add(host, if shard == Shard::Operator { IDLE_WEIGHT } else { EVALUATOR_WEIGHT } as u64);
             duties.push((duty, host));
@@ -305,7 +305,10 @@ impl Placer<'_> {
         let hosts = self.hosts;
         let counted = if placement.spread { hosts.len() } else { hosts.len().min(MAX_HOSTS_COUNTED) };
         let host_each = counted >= programs.len();
-        let share = programs.iter().map(colocation::weight).sum::<usize>() / counted;
+        // Among few hosts each copy uses all, and among many the copies divide them.
+        let sharing =
+            if placement.spread { counted } else { counted.min(MAX_HOSTS_COUNTED / placement.replicas).max(1) };
+        let share = programs.iter().map(colocation::weight).sum::<usize>() / sharing;
         let parts = colocation::parts(programs, if host_each { 0 } else { share.min(MAX_GROUP_WEIGHT) });
         let (mut taken, mut zones) = (vec![false; hosts.len()], Vec::new());
         let alone = copy == 0 && host_each;
