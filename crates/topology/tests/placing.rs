@@ -122,8 +122,8 @@ fn with_a_host_for_each_program_no_two_first_copies_share_one() {
 #[test]
 fn programs_with_a_large_fan_in_keep_away_from_one_another_and_from_servers() {
     let layout = Layout::plan(&network(25), &on(40, 3)).unwrap();
-    // An evaluator's standby rests while the others are busy.
-    let is_standby = |name: &str| name.starts_with("query-") && name.ends_with("-1");
+    // A standby rests while the others are busy.
+    let is_standby = |name: &str| (name.starts_with("query-") || name.starts_with("program-")) && name.ends_with("-1");
     let is_light = |name: &str| {
         name.starts_with("query-operator") || name.starts_with("examiner") || name.contains('_') || is_standby(name)
     };
