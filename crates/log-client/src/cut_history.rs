@@ -123,8 +123,10 @@ pub(crate) struct CutHistory {
     /// What the steps have cost since the last that has everything, in heads.
     cost: usize,
     /// A step's vector is at its cut modulo the length, if anywhere.
-    cache: RefCell<Vec<Option<(Cut, Arc<CutVector>)>>>,
+    cache: RefCell<Vec<Option<Cached>>>,
 }
+
+type Cached = (Cut, Arc<CutVector>);
 
 impl CutHistory {
     pub(crate) fn new() -> Self {
