@@ -51,7 +51,7 @@ ssize_t pread64(int fd, void *to, size_t size, off64_t at) {
 
 
 def answer(cluster):
-    position = cluster.write("s", insert={"note": [[-100, ""]]})
+    position = cluster.append("s", insert={"note": [[-100, ""]]})
     return cluster.ok("tenant:t", "GET", f"/v1/queries/q/answer?at_least=s:{position}")
 
 
