@@ -85,6 +85,8 @@ def go_back_to_before_a_drain(cluster, servers):
     cluster.stop()
     cluster.start()
     cluster.join(servers + 1)
+    # The copies are to know the new host, and each host saves the catalog in its own time.
+    eventually(lambda: len({(cluster.data(host) / "catalog").read_bytes() for host in (*first, servers + 1)}) == 1)
     cluster.stop(*first)
     for host in first:
         cluster.copy(host), cluster.launch(host)
