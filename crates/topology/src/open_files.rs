@@ -5,8 +5,9 @@ use crate::{Catalog, Layout, NodeKind, Shard};
 /// A log server may have two connections from every node: one for all the streams that it reads, and one for its reports.
 /// Within a host, each takes two files.
 const FILES_PER_NODE: u64 = 4;
-/// Gateways, evaluators and servers have up to two more: for requests, and for pings. The spare files cover so many such nodes.
-const SPARE_CLIENTS: usize = 32;
+/// Gateways, evaluators and servers have a third, for requests. The spare files cover so many such nodes.
+const FILES_PER_CLIENT: u64 = 2;
+const SPARE_CLIENTS: usize = 80;
 /// A busy log and its stream each have a snapshot, and a segment for each step of the floor within the retention.
 const FILES_PER_LOG: u64 = 24;
 /// What a node needs besides, for its own files and a few clients.
@@ -33,8 +34,8 @@ impl Layout {
     /// What a log server's links take, once there are so many more relays, and other nodes that are no programs.
     fn files_of_links(&self, relays: usize, clients: usize) -> u64 {
         let is_client = |kind: &NodeKind| !matches!(kind, NodeKind::Program { .. } | NodeKind::Relay { .. });
-        let counted_twice = (self.with_kind(is_client).len() + clients).saturating_sub(SPARE_CLIENTS);
-        FILES_PER_NODE * (self.nodes.len() + relays + clients + counted_twice) as u64
+        let uncovered = (self.with_kind(is_client).len() + clients).saturating_sub(SPARE_CLIENTS);
+        FILES_PER_NODE * (self.nodes.len() + relays + clients) as u64 + FILES_PER_CLIENT * uncovered as u64
     }
 }
 
