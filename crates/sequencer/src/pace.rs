@@ -12,8 +12,8 @@
 //!
 //! The nodes' reports take seconds to show a shortage, by when a storm is over. So the leader also goes by its own waits.
 //!
-//! Cuts also queue where no thread waits for CPU, as for packets. So under load the interval grows until no more than about two are
-//! [on their way](super::transit) at once. If it is only distance that delays them, that adds at most half to a wait.
+//! Cuts also queue where no thread waits for CPU, as for packets. So under load the interval grows until about one is
+//! [on its way](super::transit) at a time, or two while that way is short. If it is only distance that delays them, a wait is at most doubled.
 
 use std::{
     ops::{Range, RangeInclusive},
@@ -57,8 +57,6 @@ const LONGEST_BEAT: Duration = Duration::from_millis(2);
 /// A cut may wait for CPU as long as the shortest interval, over all its hops. The interval grows by this many times the rest.
 /// A longer allowance under load would let a full machine take more cuts than one that is not yet known to be loaded.
 const SLOWDOWN: u32 = 4;
-/// Under load, so many cuts may be on their way to the evaluators.
-const IN_TRANSIT: u32 = 2;
 /// The interval by the lag may grow to this even in a small network. Its hosts may be crowded by anything, and evaluators pay for
 /// each tenant in each cut.
 const SLOWEST_BY_LAG: Duration = Duration::from_millis(150);
@@ -213,16 +211,13 @@ impl Pace {
         self.own.review_if_due(now, contention);
     }
 
-    /// The same, for the evaluators' [lag](super::transit::Transit::lag). That is none while at most one cut is on its way.
+    /// The same, for the evaluators' [lag](super::transit::Transit::lag). That is an interval for each cut that is on its way.
     /// `lag` is given the longest wait for a program that counts.
     pub(super) fn review_lag(&mut self, now: Instant, lag: impl FnOnce(Duration) -> Duration) {
         let (interval, slowest) = (self.interval(), SLOWEST_BY_LAG.max(*self.bounds.end()));
-        let transit = || match lag(slowest * MAX_LAG_INTERVALS) {
-            Duration::ZERO => Duration::ZERO,
-            lag => lag + interval,
-        };
-        if !self.is_chosen() && self.transits.review_if_due(now, transit) {
-            let wanted = (self.transits.least() / IN_TRANSIT).mul_f64(self.load());
+        if !self.is_chosen() && self.transits.review_if_due(now, || lag(slowest * MAX_LAG_INTERVALS)) {
+            let transit = self.transits.least();
+            let wanted = (if transit > SET_ASIDE { transit } else { transit / 2 }).mul_f64(self.load());
             let least = self.by_transit - self.by_transit / DECAY_PARTS;
             self.by_transit = wanted.min(2 * interval).min(slowest).max(least);
         }
@@ -322,7 +317,7 @@ mod tests {
         let mut pace = Pace::within(Duration::from_millis(16)..=Duration::from_millis(32));
         let second = |second| {
             let (now, interval) = (Instant::START + report::INTERVAL * second, pace.interval().as_millis());
-            let lag = (transit(second, interval) / interval).saturating_sub(1) * interval;
+            let lag = transit(second, interval) / interval * interval;
             pace.review_load(now, || Duration::from_secs(cores));
             pace.review_lag(now, |_| Duration::from_millis(lag as u64));
             interval
@@ -334,7 +329,7 @@ mod tests {
     fn cuts_that_queue_for_anything_slow_a_loaded_cluster_until_they_no_longer_do() {
         let congested = |_, interval| if interval < 30 { 600 } else { 120 };
         let intervals = with_transit(9, 30, congested);
-        assert!(intervals[3..].iter().all(|interval| (30..=64).contains(interval)), "{intervals:?}");
+        assert!(intervals[4..].iter().all(|interval| (60..=128).contains(interval)), "{intervals:?}");
         assert_eq!(with_transit(1, 30, congested), [16; 30], "a light load");
     }
 

@@ -8,7 +8,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cutwater_protocol::report::{Progress, Report};
+use cutwater_protocol::{
+    Cut,
+    report::{Progress, Report},
+};
 use cutwater_runtime::{Instant, NodeId};
 use cutwater_topology::{Layout, NodeKind, Shard};
 
@@ -33,7 +36,7 @@ impl Transit {
         self.0 = nodes.map(|(id, _)| (id, self.0.get(&id).copied().flatten())).collect();
     }
 
-    /// `lag` says how much older than the latest cut the first is that a node has yet to reach.
+    /// `lag` says how much older than the latest cut the first is that a node has yet to reach. Here the last that it has reached counts.
     pub(super) fn on_report(
         &mut self,
         now: Instant,
@@ -44,7 +47,8 @@ impl Transit {
         let Some(last) = self.0.get_mut(&node) else { return };
         *last = report.progress.map(|progress| {
             let has_advanced = last.is_some_and(|last| last.progress.cut < progress.cut);
-            let lag = if has_advanced { lag(progress) } else { Duration::ZERO };
+            let before = Progress { cut: Cut(progress.cut.0.saturating_sub(1)), ..progress };
+            let lag = if has_advanced { lag(before) } else { Duration::ZERO };
             Sample { at: now, progress, lag, is_waiting: report.waiting_for.is_some() }
         });
     }
@@ -61,7 +65,7 @@ impl Transit {
 
 #[cfg(test)]
 mod tests {
-    use cutwater_protocol::{Cut, Epoch, report::INTERVAL};
+    use cutwater_protocol::{Epoch, report::INTERVAL};
     use cutwater_topology::{ProgramId, Publisher};
 
     use super::*;

@@ -55,10 +55,10 @@ fn the_pace_slows_for_a_load_and_further_while_cuts_queue_and_then_comes_back() 
 
         delay(Duration::from_millis(45));
         let queued = cuts_after(cluster, 6).await;
-        assert!((35..=55).contains(&queued), "{queued}");
+        assert!((15..=35).contains(&queued), "{queued}");
 
         delay(Duration::ZERO);
-        let drained = cuts_after(cluster, 7).await;
+        let drained = cuts_after(cluster, 10).await;
         assert!((200..=255).contains(&drained), "{drained}");
     });
 }
