@@ -5,8 +5,9 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs, io,
+    fmt, fs, io,
     path::{Path, PathBuf},
+    sync::{Arc, OnceLock},
 };
 
 use cutwater_datalog::{Diagnostic, Diagnostics, File, ambiguity, earlier};
@@ -27,7 +28,34 @@ pub struct Definition {
     name: String,
     text: String,
     /// By the path that the network file gives: the text, or why it could not be read.
-    files: BTreeMap<String, Result<String, String>>,
+    files: BTreeMap<String, Result<Arc<str>, String>>,
+    #[serde(skip)]
+    digest: CachedDigest,
+}
+
+/// A definition's digest, once that is known. It follows from the rest, so it is neither compared nor shown.
+#[derive(Clone, Default, Eq)]
+struct CachedDigest(OnceLock<u64>);
+
+impl PartialEq for CachedDigest {
+    fn eq(&self, _: &CachedDigest) -> bool {
+        true
+    }
+}
+
+impl fmt::Debug for CachedDigest {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("..")
+    }
+}
+
+/// What has been left out of a definition that follows another. Most revisions change few files, and a catalog may have hundreds.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Omitted {
+    /// The files that are as in that other.
+    paths: Vec<String>,
+    /// That of the whole, so that no reader goes through those files again.
+    digest: u64,
 }
 
 /// Why a network could not be loaded.
@@ -53,7 +81,8 @@ impl Definition {
             folder: String::new(),
             name: "network.toml".to_owned(),
             text: network.to_owned(),
-            files: files.into_iter().map(|(path, text)| (path.to_owned(), Ok(text.to_owned()))).collect(),
+            files: files.into_iter().map(|(path, text)| (path.to_owned(), Ok(text.into()))).collect(),
+            digest: CachedDigest::default(),
         }
     }
 
@@ -64,7 +93,7 @@ impl Definition {
         let file = File::new("", text);
         let mut files = BTreeMap::new();
         for named in Manifest::parse(&file.text, &mut Errors::new(&file)).paths() {
-            let read = || fs::read_to_string(folder.join(named)).map_err(|error| error.to_string());
+            let read = || fs::read_to_string(folder.join(named)).map(Arc::from).map_err(|error| error.to_string());
             files.entry(named.to_owned()).or_insert_with(read);
         }
         Ok(Definition {
@@ -72,7 +101,34 @@ impl Definition {
             name: path.file_name().unwrap_or_default().display().to_string(),
             text: file.text,
             files,
+            digest: CachedDigest::default(),
         })
+    }
+
+    /// The same without the files that the one `before` has too, and what it takes to put those back.
+    pub(crate) fn abridged(self: &Arc<Self>, before: Option<&Definition>) -> (Arc<Definition>, Option<Omitted>) {
+        let is_as_before = |path: &String| before.is_some_and(|it| it.files.get(path) == self.files.get(path));
+        let paths = Vec::from_iter(self.files.keys().filter(|path| is_as_before(path)).cloned());
+        if paths.is_empty() {
+            return (self.clone(), None);
+        }
+        let mut rest = Definition { digest: CachedDigest::default(), ..Definition::clone(self) };
+        paths.iter().for_each(|path| _ = rest.files.remove(path));
+        (rest.into(), Some(Omitted { paths, digest: self.digest() }))
+    }
+
+    /// The whole of an [abridged](Definition::abridged) one, which shares those files. `None` if the one `before` lacks any.
+    pub(crate) fn restored(
+        self: &Arc<Self>,
+        omitted: Option<&Omitted>,
+        before: Option<&Definition>,
+    ) -> Option<Arc<Definition>> {
+        let Some(Omitted { paths, digest }) = omitted else { return Some(self.clone()) };
+        let mut whole = Definition { digest: CachedDigest((*digest).into()), ..Definition::clone(self) };
+        for path in paths {
+            whole.files.insert(path.clone(), before?.files.get(path)?.clone());
+        }
+        Some(whole.into())
     }
 
     /// The rule files of a program, named as in the network file.
@@ -148,12 +204,14 @@ impl Definition {
 
     /// The same for two definitions with the same texts, wherever they were read from.
     pub(crate) fn digest(&self) -> u64 {
-        let mut digest = Sha256::new();
-        for text in self.files().flat_map(|(path, text)| [path, text]).chain([self.text()]) {
-            digest.update((text.len() as u64).to_le_bytes());
-            digest.update(text);
-        }
-        u64::from_le_bytes(*digest.finalize().first_chunk().expect("a digest is longer"))
+        *self.digest.0.get_or_init(|| {
+            let mut digest = Sha256::new();
+            for text in self.files().flat_map(|(path, text)| [path, text]).chain([self.text()]) {
+                digest.update((text.len() as u64).to_le_bytes());
+                digest.update(text);
+            }
+            u64::from_le_bytes(*digest.finalize().first_chunk().expect("a digest is longer"))
+        })
     }
 
     pub(crate) fn network_file(&self) -> File {
@@ -163,7 +221,7 @@ impl Definition {
     /// A file that the network file names, or why there is none.
     pub(crate) fn file(&self, path: &str) -> Result<File, &str> {
         let text = self.files.get(path).ok_or("there is no such file")?.as_ref().map_err(String::as_str)?;
-        Ok(File::new(self.shown(path), text))
+        Ok(File::new(self.shown(path), &**text))
     }
 
     fn shown(&self, path: &str) -> String {

@@ -65,6 +65,17 @@ pub struct Network {
 }
 
 impl Network {
+    /// Takes the plans and the files of the revision before in place of its own, where those are equal.
+    pub(crate) fn share_with(&mut self, before: &Network) {
+        for (id, program) in &mut self.programs {
+            if let Some(same) = before.programs.get(id).filter(|it| it.plan == program.plan) {
+                program.plan = same.plan.clone();
+            }
+        }
+        let (rest, omitted) = self.definition.abridged(Some(&before.definition));
+        self.definition = rest.restored(omitted.as_ref(), Some(&before.definition)).expect("it has those files");
+    }
+
     /// The view of this name.
     pub fn view_named(&self, name: &str) -> Option<ViewId> {
         self.views.iter().find(|(_, view)| view.name == name).map(|(&id, _)| id)

@@ -1,6 +1,6 @@
 //! A catalog as bytes, with its networks checked, which is how each of hundreds of processes gets it.
 //!
-//! Unpacking parses and compiles nothing, so it is quick and leaves no garbage. Equal plans and schemas are packed once,
+//! Unpacking parses and compiles nothing, so it is quick and leaves no garbage. Equal plans, schemas and files are packed once,
 //! and shared again when unpacked. The bytes are for one build, and not for keeping.
 
 use std::{
@@ -16,6 +16,7 @@ use sha2::{Digest, Sha256};
 
 use crate::{
     Catalog, Definition, Layout, Limits, Network, Output, Program, ProgramId, QuotaTable, Source, SourceId, Views,
+    definition::Omitted,
 };
 
 /// A catalog, after a checksum of it.
@@ -26,6 +27,9 @@ pub struct PackedCatalog(pub Vec<u8>);
 struct Shared {
     schemas: Vec<Arc<[Relation]>>,
     plans: Vec<Arc<Plan>>,
+    /// That of the network which was packed or unpacked last.
+    #[serde(skip)]
+    definition: Option<Arc<Definition>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -34,7 +38,7 @@ struct PackedNetwork {
     programs: BTreeMap<ProgramId, PackedProgram>,
     views: Views,
     quotas: QuotaTable,
-    definition: Arc<Definition>,
+    definition: (Arc<Definition>, Option<Omitted>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,12 +79,19 @@ impl PackedCatalog {
     pub fn unpack(&self) -> Option<Catalog> {
         let (_, bytes) =
             self.0.split_first_chunk().filter(|(sum, bytes)| **sum == crc32c::crc32c(bytes).to_le_bytes())?;
-        let (shared, packed): (Shared, Catalog<PackedNetwork>) = postcard::from_bytes(bytes).ok()?;
+        let (mut shared, packed): (Shared, Catalog<PackedNetwork>) = postcard::from_bytes(bytes).ok()?;
         packed.convert(|_, network| shared.unpack(network).map(Arc::new).ok_or(())).ok()
     }
 }
 
 impl Catalog {
+    /// Has its present network take the plans and files that an earlier catalog has too. A role may keep each network that was once the
+    /// present one, as an evaluator does for the queries registered under it, and then holds only what has changed.
+    pub fn share_with(&mut self, earlier: &Catalog) {
+        let present = self.revisions.last_mut().expect("a catalog has a revision");
+        Arc::make_mut(&mut present.network).share_with(earlier.network());
+    }
+
     /// A digest on which two nodes agree only if they are of one cluster, and both name their formats in a handshake.
     pub fn fingerprint(&self) -> [u8; 32] {
         Sha256::new().chain_update("formats are negotiated").chain_update(self.cluster).finalize().into()
@@ -134,13 +145,16 @@ impl Shared {
                 tenant_columns,
             };
         let programs = programs.into_iter().map(|(id, it)| (id, program(it))).collect();
+        let definition = definition.abridged(self.definition.replace(definition.clone()).as_deref());
         PackedNetwork { sources, programs, views, quotas, definition }
     }
 
     fn unpack(
-        &self,
-        PackedNetwork { sources, programs, views, quotas, definition }: &PackedNetwork,
+        &mut self,
+        PackedNetwork { sources, programs, views, quotas, definition: (rest, omitted) }: &PackedNetwork,
     ) -> Option<Network> {
+        let definition = rest.restored(omitted.as_ref(), self.definition.as_deref())?;
+        self.definition = Some(definition.clone());
         let source = |packed: &PackedSource| {
             Some(
                 Source {
@@ -176,14 +190,15 @@ impl Shared {
             views: views.clone(),
             quotas: quotas.clone(),
             limits: Limits::default(),
-            definition: definition.clone(),
+            definition,
         })
     }
 }
 
 /// Where an equal item is, once it has been added if there was none.
-fn index_in<T: PartialEq>(distinct: &mut Vec<T>, item: T) -> usize {
-    distinct.iter().position(|known| *known == item).unwrap_or_else(|| {
+fn index_in<T: PartialEq + ?Sized>(distinct: &mut Vec<Arc<T>>, item: Arc<T>) -> usize {
+    let same = distinct.iter().position(|known| Arc::ptr_eq(known, &item));
+    same.or_else(|| distinct.iter().position(|known| *known == item)).unwrap_or_else(|| {
         distinct.push(item);
         distinct.len() - 1
     })

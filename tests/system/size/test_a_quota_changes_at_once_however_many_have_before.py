@@ -29,11 +29,8 @@ def cpu_seconds(cluster: Cluster) -> float:
 
 @pytest.mark.slow
 @pytest.mark.timeout(600)
-@pytest.mark.parametrize(
-    "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(1122, match="CPU seconds")), False],
-    ids=["trigger", "control"],
-)
+@pytest.mark.bug(1122)
+@pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
 def test_a_quota_changes_at_once_however_many_have_before(trigger: bool) -> None:
     rules = RULES + "".join(f'allow("{os.urandom(16).hex()}").\n' for _ in range(100_000))
     files = {"s.dl": ".decl e(x: symbol)", "p.dl": rules, "network.toml": NETWORK}

@@ -247,7 +247,9 @@ pub(super) fn continue_from(present: &Network, checked: &Network, table: &Source
         ids
     };
     let counts = Vec::from_iter(table.0.iter().map(|source| source.relations.len()));
-    Network { limits: present.limits, ..renumber(checked, table.sources(checked, &counts), program_id, view_ids) }
+    let mut network = renumber(checked, table.sources(checked, &counts), program_id, view_ids);
+    network.share_with(present);
+    Network { limits: present.limits, ..network }
 }
 
 /// Each program and view is given its id once its inputs have theirs. A view has one for each number of columns that it has had.

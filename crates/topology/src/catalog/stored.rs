@@ -1,7 +1,7 @@
 //! A catalog as the registry and each host's data folder keep it: compressed JSON.
 //!
-//! It holds each revision's text and ids, and nothing that a compiler has made, so a later build reads it too. To the registry
-//! it is opaque, so a new field is no new format of the logs.
+//! It holds each revision's text and ids, and nothing that a compiler has made, so a later build reads it too. A revision
+//! leaves out the files that the one before has. To the registry it is opaque, so a new field is no new format of the logs.
 
 use std::{convert::Infallible, sync::Arc};
 
@@ -9,13 +9,15 @@ use cutwater_runtime::Fatal;
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, numbering::Ids};
-use crate::{Definition, Network, OLDEST_SPOKEN_FORMAT};
+use crate::{Definition, Network, OLDEST_SPOKEN_FORMAT, definition::Omitted};
 
 const FORMATS_OF_0_2: std::ops::RangeInclusive<u32> = 4..=6;
 
 #[derive(Serialize, Deserialize)]
 struct StoredNetwork {
     definition: Arc<Definition>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    omitted: Option<Omitted>,
     ids: Ids,
 }
 
@@ -26,15 +28,26 @@ impl Catalog<StoredNetwork> {
 
     fn decompress(bytes: &[u8]) -> Result<Self, Fatal> {
         let json = lz4_flex::block::decompress_size_prepended(bytes).map_err(Fatal::malformed::<Catalog>)?;
-        serde_json::from_slice(&json).map_err(Fatal::malformed::<Catalog>)
+        let mut stored: Self = serde_json::from_slice(&json).map_err(Fatal::malformed::<Catalog>)?;
+        let mut before = None;
+        for revision in stored.revisions.iter_mut().chain(stored.staged.as_mut().map(|it| &mut it.revision)) {
+            let StoredNetwork { definition, omitted, .. } = &mut revision.network;
+            let whole = definition.restored(omitted.take().as_ref(), before.as_deref());
+            *definition = whole.ok_or_else(|| Fatal::malformed::<Catalog>("a revision lacks a file"))?;
+            before = Some(definition.clone());
+        }
+        Ok(stored)
     }
 }
 
 impl Catalog {
     /// Its stored form.
     pub fn encode(&self) -> Vec<u8> {
+        let mut before = None;
         let store = |_, network: &Arc<Network>| {
-            Ok::<_, Infallible>(StoredNetwork { definition: network.definition.clone(), ids: Ids::of(network) })
+            let (definition, omitted) =
+                network.definition.abridged(before.replace(network.definition.clone()).as_deref());
+            Ok::<_, Infallible>(StoredNetwork { definition, omitted, ids: Ids::of(network) })
         };
         let Ok(stored) = self.convert(store);
         stored.compress()
@@ -92,11 +105,13 @@ impl Catalog {
     fn compile(mut stored: Catalog<StoredNetwork>, known: Option<&Catalog>) -> Result<Catalog, Fatal> {
         // All hosts have then changed their build together, as this one talks to none that sends an earlier format.
         stored.format = stored.format.max(OLDEST_SPOKEN_FORMAT);
-        stored.convert(|id, StoredNetwork { definition, ids }| {
+        let limits = known.map(|known| known.network().limits).unwrap_or_default();
+        let mut before: Option<Arc<Network>> = None;
+        stored.convert(|id, StoredNetwork { definition, ids, .. }| {
             let compiled = known.filter(|known| known.cluster == stored.cluster).and_then(|known| known.revision(id));
             let is_same = |network: &&Arc<Network>| network.definition == *definition && Ids::of(network) == *ids;
             if let Some(network) = compiled.map(|revision| &revision.network).filter(is_same) {
-                return Ok(network.clone());
+                return Ok(before.insert(network.clone()).clone());
             }
             let checked = Network::check(definition).map_err(|errors| {
                 Fatal::config(format!(
@@ -104,16 +119,51 @@ impl Catalog {
                      after that, `cutwater rollback` or `apply` a network that this version takes, and wait for the retention\n\n{errors}"
                 ))
             })?;
-            let limits = known.map(|known| known.network().limits).unwrap_or_default();
-            Ok(Arc::new(Network { limits, ..ids.restore(&checked, &stored.past.sources) }))
+            let mut network = Network { limits, ..ids.restore(&checked, &stored.past.sources) };
+            before.iter().for_each(|before| network.share_with(before));
+            Ok(before.insert(network.into()).clone())
         })
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
-    use crate::{Layout, Placement};
+    use crate::{Cut, Epoch, Layout, PackedCatalog, Placement, Revision, StageOptions};
+
+    #[test]
+    fn revisions_that_leave_a_file_alone_neither_store_nor_pack_nor_hold_it_again() {
+        let facts = String::from_iter((0..5000u64).map(|n| format!("r({}).", n.pow(3) % 999_983)));
+        let network = |queries: u64| {
+            let text = format!("sources.s.schema = 's.dl'\nprograms.p.rules = 'p.dl'\nquotas.t.queries = {queries}");
+            let rules = format!(".decl r(x: number) .output r {facts}");
+            Network::check(&Definition::new(&text, [("s.dl", ".decl r(x: number)"), ("p.dl", &rules)])).unwrap()
+        };
+        let mut catalog = Catalog::first(network(0), Layout::plan(&network(0), &Placement::default()).unwrap());
+        let options = StageOptions { breaks_queries: false, drops_facts: false, timeout: Duration::MAX };
+        let sizes = Vec::from_iter((1..=8).map(|n| {
+            let at = (Epoch { began: 1, nonce: 1 }, Cut(n));
+            catalog = catalog.stage(&network(n), at, options).unwrap().commit().record_cut(at).into();
+            (catalog.encode().len(), PackedCatalog::new(&catalog).0.len())
+        }));
+        assert!(sizes[7].0.abs_diff(sizes[0].0).max(sizes[7].1 - sizes[0].1) < facts.len() / 8, "{sizes:?}");
+
+        let mut later = PackedCatalog::new(&catalog).unpack().unwrap();
+        later.share_with(&catalog);
+        let plan = |revision: &Revision| revision.network.programs.values().next().unwrap().plan.clone();
+        assert!(Arc::ptr_eq(&plan(later.present()), &plan(catalog.present())));
+
+        let decoded = Catalog::decode(&catalog.encode(), None).unwrap();
+        for read in [&*catalog, &decoded, &PackedCatalog::new(&catalog).unpack().unwrap()] {
+            for (n, revision) in (0..).zip(&read.revisions) {
+                let (own, whole) = (&revision.network.definition, network(n).definition);
+                assert!(*own == whole && own.digest() == whole.digest());
+                assert!(Arc::ptr_eq(&plan(revision), &plan(&read.revisions[0])));
+            }
+        }
+    }
 
     #[test]
     fn rules_that_version_0_2_reads_otherwise_are_refused_if_that_has_stored_them() {
