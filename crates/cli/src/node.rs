@@ -11,7 +11,7 @@ use std::{
     mem,
     os::fd::RawFd,
     path::PathBuf,
-    sync::{Arc, mpsc},
+    sync::{Arc, Weak, mpsc},
     thread,
     time::Duration,
 };
@@ -197,6 +197,7 @@ impl RunNode {
         if !matches!(kind, NodeKind::Program { .. }) {
             reserve_descriptors();
         }
+        let known = Arc::downgrade(&catalog);
         let mut process = Process::new(Config {
             me,
             addresses: layout.addresses(),
@@ -260,7 +261,7 @@ impl RunNode {
                 Box::new(cutwater_gateway::serve(&mut process, catalog, me, &options)?)
             }
         };
-        let orders = read_orders(shared, data, labelled, process.waker())?;
+        let orders = read_orders((shared, known), data, labelled, process.waker())?;
         Ok((process, Following { role, orders, is_stopping: false }))
     }
 }
@@ -358,7 +359,7 @@ impl Role for Following {
 
 /// Unpacks the catalog, on a thread of its own, whenever `up` says so. A log server then renews its label.
 fn read_orders(
-    shared: Arc<SharedCatalog>,
+    (shared, mut known): (Arc<SharedCatalog>, Weak<Catalog>),
     data: DataDir,
     labelled: Option<String>,
     waker: Waker,
@@ -378,11 +379,14 @@ fn read_orders(
                 sender.send(Order::HandOver).ok();
                 return waker.wake();
             }
-            let catalog = shared.read();
+            let mut catalog = shared.read();
+            known.upgrade().into_iter().for_each(|known| catalog.share_with(&known));
             if let Some(label) = label.as_ref().filter(|_| !catalog.is_unsaved) {
                 label.save(catalog.clone());
             }
-            if sender.send(Order::GoBy(Arc::new(catalog))).is_err() {
+            let catalog = Arc::new(catalog);
+            known = Arc::downgrade(&catalog);
+            if sender.send(Order::GoBy(catalog)).is_err() {
                 return;
             }
             waker.wake();
