@@ -85,11 +85,13 @@ impl PackedCatalog {
 }
 
 impl Catalog {
-    /// Has its present network take the plans and files that an earlier catalog has too. A role may keep each network that was once the
-    /// present one, as an evaluator does for the queries registered under it, and then holds only what has changed.
+    /// Has its present and its staged network take the plans and files that an earlier catalog has too. A role may keep each network
+    /// that was once one of those, as an evaluator does for the queries registered under it, and then holds only what has changed.
     pub fn share_with(&mut self, earlier: &Catalog) {
-        let present = self.revisions.last_mut().expect("a catalog has a revision");
-        Arc::make_mut(&mut present.network).share_with(earlier.network());
+        for latest in self.revisions.last_mut().into_iter().chain(self.staged.as_mut().map(|it| &mut it.revision)) {
+            let known = earlier.revision(latest.id).unwrap_or(earlier.present());
+            Arc::make_mut(&mut latest.network).share_with(&known.network);
+        }
     }
 
     /// A digest on which two nodes agree only if they are of one cluster, and both name their formats in a handshake.

@@ -150,10 +150,11 @@ mod tests {
         }));
         assert!(sizes[7].0.abs_diff(sizes[0].0).max(sizes[7].1 - sizes[0].1) < facts.len() / 8, "{sizes:?}");
 
-        let mut later = PackedCatalog::new(&catalog).unpack().unwrap();
+        let staged = catalog.stage(&network(9), (Epoch { began: 1, nonce: 1 }, Cut(9)), options).unwrap();
+        let mut later = PackedCatalog::new(&staged).unpack().unwrap();
         later.share_with(&catalog);
         let plan = |revision: &Revision| revision.network.programs.values().next().unwrap().plan.clone();
-        assert!(Arc::ptr_eq(&plan(later.present()), &plan(catalog.present())));
+        assert!(later.all_revisions().rev().take(2).all(|it| Arc::ptr_eq(&plan(it), &plan(catalog.present()))));
 
         let decoded = Catalog::decode(&catalog.encode(), None).unwrap();
         for read in [&*catalog, &decoded, &PackedCatalog::new(&catalog).unpack().unwrap()] {
