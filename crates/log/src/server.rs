@@ -27,7 +27,7 @@ use cutwater_protocol::{
     report::{FloorHold, LogReport, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode};
-use cutwater_stream::{Outlet, RelayClient};
+use cutwater_stream::{Outlet, RelayClient, Stream};
 use cutwater_topology::{Catalog, Layout, Publisher, Reconfigure};
 
 pub(crate) use self::resting::Resting;
@@ -375,7 +375,9 @@ impl LogServer {
         }
         let viewed = self.catalog.network().views.values().flat_map(|view| &view.from).map(|from| from.publisher);
         let logs = BTreeSet::from_iter(viewed.chain([Publisher::Registry]).filter(|&log| self.find(log).is_some()));
-        logs.into_iter().try_for_each(|log| Ok(self.outlet.stream_mut(log).flush_lazily()?))
+        // No evaluator starts before the registry's stream has the cut of its manifest, with rows or without.
+        let flush = |log| if log == Publisher::Registry { Stream::flush } else { Stream::flush_lazily };
+        logs.into_iter().try_for_each(|log| Ok(flush(log)(self.outlet.stream_mut(log))?))
     }
 
     /// The logs that it has set files of aside, or is being sent what it lacks of; all of them if it began empty.
