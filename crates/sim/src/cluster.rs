@@ -171,7 +171,7 @@ impl Cluster {
         let work = if self.spec.has_tenant_gaps { crate::tenant_gaps::WORK } else { failures::WORK };
         let (ulimit, is_starved) = (self.ulimit.clone(), self.spec.failures == Failures::Starved);
         let (new_cut_memory, has_images) = (self.new_cut_memory.clone(), self.spec.has_images);
-        let audit = self.images.audit.clone();
+        let (audit, renewal) = (self.images.audit.clone(), self.images.renewal.clone());
         let shorten = if is_starved { ProgramNode::with_at_most } else { ProgramNode::with_new_cuts_within };
         let (settings, hears_hosts, wait) = (self.settings(), self.hears_hosts.clone(), self.wait.clone());
         match node.kind {
@@ -188,7 +188,8 @@ impl Cluster {
                 let (catalog, draw) = (catalog(io), io.random());
                 let is_small = program_mode.get().unwrap_or(draw.is_multiple_of(3));
                 let may_run_away = catalog.program(program).is_some_and(|it| it.memory == failures::MEMORY);
-                let imaging = has_images.then(|| images::imaging(catalog.rules_digest(program), draw, audit.get()));
+                let imaging = has_images
+                    .then(|| images::imaging(catalog.rules_digest(program), draw, (audit.get(), renewal.get())));
                 let node = ProgramNode::new(io, catalog.clone(), me)?.with_at_most(ulimit.get());
                 let node = node.with_new_cuts_within(new_cut_memory.get());
                 let node = if may_run_away { node.with_work_of(work) } else { node };

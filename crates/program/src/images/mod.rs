@@ -47,6 +47,8 @@ const RENEWAL_NANOS: u64 = 3;
 const OVERHEAD_SHARE: u64 = 8;
 /// A tail that would take this long does not wait for the usual time of a renewal.
 const LONG_REPLAY: Duration = Duration::from_secs(2);
+/// Nor does one that is half full, as its image would be lost first. It waits for that time divided by this.
+const EARLY_RENEWAL_SHARE: u32 = 4;
 /// A copy's images come to no more than so many bytes a second.
 const BYTES_PER_SECOND: u64 = 16 << 20;
 /// The disk is asked to write so much of a new image in each such interval. All at once would hold up the syncs of the logs.
@@ -131,8 +133,8 @@ pub(crate) struct Images {
     /// When an image was last written or given up, and its size.
     attempted: (Instant, u64),
     failures: u32,
-    /// When the next is to be written, once it is due.
-    planned: Option<Instant>,
+    /// When the next is to be written, once it is due, and the pause since the last by which that was planned.
+    planned: Option<(Instant, Duration)>,
     room_due: Instant,
     writeback_due: Instant,
     flush_due: Instant,
@@ -250,17 +252,23 @@ impl Images {
         let (Imaging { least_bytes, delay, renewal, .. }, bytes) = (self.imaging, evaluator.bytes());
         let replay = |it: &Kept| WORK_NANOS * (evaluator.work() - it.work) + TAIL_BYTE_NANOS * it.tail.weight();
         let replay = self.kept.last().map_or(Duration::MAX, |image| Duration::from_nanos(replay(image)));
-        if bytes < least_bytes || replay < Duration::from_nanos(RENEWAL_NANOS * (bytes + OVERHEAD_SHARE * least_bytes))
-        {
+        let is_pressing = replay >= LONG_REPLAY || self.kept.last().is_some_and(|it| it.tail.is_half_full());
+        let is_worth_it = replay >= Duration::from_nanos(RENEWAL_NANOS * (bytes + OVERHEAD_SHARE * least_bytes));
+        if bytes < least_bytes || !(is_pressing || is_worth_it) {
             return None;
         }
         let (last, size) = self.attempted;
-        let pause = if replay >= LONG_REPLAY { Duration::ZERO } else { renewal };
+        let pause = match self.planned {
+            None if replay >= LONG_REPLAY => Duration::ZERO,
+            _ if is_pressing => renewal / EARLY_RENEWAL_SHARE,
+            _ => renewal,
+        };
         let pause = pause.max(Duration::from_secs(size / BYTES_PER_SECOND));
+        self.planned.take_if(|(_, planned)| pause < *planned);
         // The copies of a host have all started together.
         let spread = delay * (1 << self.failures.min(MOST_DOUBLINGS));
-        let drawn = || io.now().max(last + pause) + spread.mul_f64(0.5 + (io.random() % 1000) as f64 / 1000.0);
-        Some(*self.planned.get_or_insert_with(drawn))
+        let mut drawn = || io.now().max(last + pause) + spread.mul_f64(0.5 + (io.random() % 1000) as f64 / 1000.0);
+        Some(self.planned.get_or_insert_with(|| (drawn(), pause)).0)
     }
 
     /// The evaluator, once it has been written or has been given up on.

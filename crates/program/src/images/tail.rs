@@ -152,6 +152,10 @@ impl Tail {
         self.weight > self.limit
     }
 
+    pub(super) fn is_half_full(&self) -> bool {
+        self.weight > self.limit / 2
+    }
+
     /// Whether it could take rows of this size.
     pub(super) fn has_room_for(&self, bytes: u64) -> bool {
         self.weight + bytes <= self.limit

@@ -19,6 +19,8 @@ use cutwater_runtime::{Fatal, NodeId, simulated::World};
 pub(crate) struct Images {
     /// If given, how each copy that starts audits itself. Otherwise it draws that.
     pub(crate) audit: Rc<Cell<Option<Auditing>>>,
+    /// The same for its [`Imaging::renewal`].
+    pub(crate) renewal: Rc<Cell<Option<Duration>>>,
     /// By each process of each program.
     counts: RefCell<BTreeMap<(NodeId, u64), ImageCounts>>,
 }
@@ -35,7 +37,7 @@ pub(crate) fn lacks_room(_: u64) -> Room {
 }
 
 /// The settings of a process that has drawn this number.
-pub(crate) fn imaging(rules: u64, draw: u64, audit: Option<Auditing>) -> Imaging {
+pub(crate) fn imaging(rules: u64, draw: u64, (audit, renewal): (Option<Auditing>, Option<Duration>)) -> Imaging {
     let pick = |shift: u32, milliseconds: [u64; 4]| Duration::from_millis(milliseconds[(draw >> shift) as usize % 4]);
     let room = if (draw >> 48).is_multiple_of(4) { lacks_room } else { has_room };
     let drawn = (pick(44, [8000, 30_000, 600_000, 600_000]), pick(46, [200, 1000, 5000, 60_000]), room);
@@ -43,7 +45,7 @@ pub(crate) fn imaging(rules: u64, draw: u64, audit: Option<Auditing>) -> Imaging
     Imaging {
         least_bytes: 0,
         delay: pick(40, [100, 200, 500, 1000]),
-        renewal: pick(42, [300, 1000, 3000, 60_000]),
+        renewal: renewal.unwrap_or(pick(42, [300, 1000, 3000, 60_000])),
         audit,
         first_audit,
         ..Imaging::new(rules, || 0, room)

@@ -147,6 +147,24 @@ fn after_a_kill_of_all_each_copy_goes_on_from_its_image_though_the_floor_has_pas
     });
 }
 
+/// A tail takes 4 MiB, so this traffic fills one in about half the usual time of a renewal. Cramped, mere cuts would fill it sooner.
+#[cfg(not(feature = "cramped"))]
+#[test]
+fn an_image_is_renewed_before_steady_traffic_has_filled_its_tail() {
+    Story::tell(NEVER, async |story| {
+        let (copy, long) = (story.copies[1], "x".repeat(64 << 10));
+        story.cluster.images.renewal.set(Some(Duration::from_secs(60)));
+        story.cluster.world().restart_empty(copy);
+        story.until(|| story.counts(copy).written + story.counts(copy).restored > 0).await;
+        for write in 0..150 {
+            story.toggle("long", &long).await;
+            story.cluster.sleep(Duration::from_millis(450)).await;
+            assert!(story.image_files(copy).iter().any(|name| name.matches('.').count() == 1), "none at write {write}");
+        }
+        assert!((3..=7).contains(&story.counts(copy).written), "{:?}", story.counts(copy));
+    });
+}
+
 /// The stream is small, so it is never synced, and it is compacted all the time.
 #[test]
 fn a_copy_goes_on_from_its_image_after_a_loss_of_power_that_spares_only_what_was_kept() {
