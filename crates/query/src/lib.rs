@@ -79,9 +79,6 @@ pub use self::shortage::{Gauge, Memory, Reading};
 const REPORTED_NAME_BYTES: usize = 256;
 /// Tenants that load for longer than this no longer keep their evaluator from being ready.
 const LONG_LOAD: Duration = Duration::from_secs(1);
-/// A standby counts as loading until it has been rebuilt, but no longer than this. Watches that came earlier would have it work at a
-/// first copy's priority, and after a restart of all nodes both would then take twice as long.
-const STANDBY_LOAD: Duration = Duration::from_secs(20);
 
 /// One copy of a query evaluator.
 pub struct QueryEvaluator {
@@ -103,7 +100,7 @@ pub struct QueryEvaluator {
     starvation: Starvation,
     lag: LagLimit,
     shortage: Shortage,
-    /// When it first counted as loading.
+    /// When it first had a tenant that was loading.
     load_began: Option<Instant>,
     startup: Startup,
     next_heartbeat: Instant,
@@ -247,9 +244,7 @@ impl QueryEvaluator {
     fn heartbeat(&mut self, now: Instant) -> Heartbeat {
         let Some(origin) = self.inputs.origin() else { return Heartbeat::default() };
         let busy = self.tenants.slowest_busy();
-        let may_stand_back = self.is_standby && self.startup == Startup::Rebuilding;
-        let stands_back = may_stand_back && now - *self.load_began.get_or_insert(now) < STANDBY_LOAD;
-        if stands_back || self.tenants.is_loading_before(origin.cut) {
+        if self.tenants.is_loading_before(origin.cut) {
             // The others are not to wait for a long load. With no streams it trails a copy that has loaded all of its tenants.
             let is_long = now - *self.load_began.get_or_insert(now) >= LONG_LOAD;
             return Heartbeat { epoch: is_long.then_some(origin.epoch), ..Heartbeat::default() };

@@ -18,7 +18,7 @@ use cutwater_runtime::{
     NodeId,
     simulated::{Latencies, World},
 };
-use cutwater_topology::{NodeKind, Placement, ProgramId, Publisher, Shard, SourceId};
+use cutwater_topology::{NodeKind, Placement, Publisher, SourceId};
 use fastrand::Rng;
 
 use crate::{
@@ -70,33 +70,6 @@ fn nor_though_an_evaluator_stalls_as_it_starts() {
         cluster.nodes().into_iter().filter(is_program).for_each(|node| cluster.world().start(node));
         cluster.sleep(Duration::from_secs(8)).await;
         cluster.world().resume(evaluator);
-    });
-}
-
-/// The standby has compiled its queries before the first copy, and both lack their view.
-#[test]
-fn a_standby_that_is_still_rebuilding_draws_no_watch_from_a_first_copy_that_is_too() {
-    let cluster = &start(0, 1, RETENTION);
-    let [first, standby] = cluster.layout.evaluators(Shard::of(b"t", 1))[..] else { panic!("a shard has two copies") };
-    let programs = cluster.layout.copies(Publisher::Program(ProgramId(0)));
-    cluster.block_on(async {
-        let text = format!(".decl answer(a: symbol) .output answer {LIGHT}");
-        ask(cluster, Request::register(&cluster.network, "t".into(), "q".into(), text).unwrap()).await;
-        write(cluster, 1).await;
-        cluster.sleep(Duration::from_secs(10)).await;
-        programs.iter().for_each(|&node| cluster.world().kill(node));
-        cluster.world().delay_jobs(first, Duration::from_secs(10));
-        [first, standby].into_iter().for_each(|node| cluster.world().restart(node));
-        let look = async {
-            cluster.sleep(Duration::from_secs(4)).await;
-            let nodes = status(cluster).await.nodes;
-            let is_watched = |node| nodes[&node].as_ref().unwrap().report.counters.contains(&("watches".into(), 1));
-            assert_eq!([first, standby].map(is_watched), [true, false]);
-            programs.iter().for_each(|&node| cluster.world().start(node));
-        };
-        let began = cluster.now();
-        join_all([task(look), task(async { drop(answer(cluster, "t").await) })]).await;
-        assert!(cluster.now() - began < Duration::from_secs(10), "the standby has not served once it could");
     });
 }
 
