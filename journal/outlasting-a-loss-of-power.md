@@ -17,7 +17,7 @@ Twelve hosts of four cores lost power for 5 s under 400 programs, and the longes
 | `up` syncs the whole file system | It would also write spills, spools, other programs' files and a storm's output, all at once. Writeback is paced so that no log waits behind that. |
 | send every file that has been dirty for 3 s | It needs no hint from the roles. But an idle program writes an empty block with each beat, and would wear the disk for ever. |
 
-Only the first was built. SYNC_TABLE
+Only the first was built. In a small trial on ext4, with 200 files that each grew by 6 kB, it cost the disk 1.7 writes and 0.02 flushes for each file. A sync of each cost 4 writes and 2 flushes.
 
 So a role says which files to *keep*: blocks with rows, the cuts of a program whose inputs had rows, tails, and the registry's stream. An idle program's cuts are left to the kernel, as they are replayed for nothing.
 A thread that the process has anyway calls `sync_file_range`, for at most 512 KiB of a file in 100 ms. A small stream's compaction waits for that call before it renames its manifest.
@@ -27,7 +27,7 @@ A thread that the process has anyway calls `sync_file_range`, for at most 512 Ki
 ## Figures
 
 `bench/blackout 36` shuts the file system down under the reference at scale 1, on one quiet machine of 32 cores whose logs and 800 programs share a disk. The power is off for 2 s. Three runs of each, in turn, without the oracle. Every other check held.
-The later build also has the fix of bug 1092 and the standby's change below, but not the fix of bug 1255.
+The later build also has the fixes of bugs 1092 and 1122 and the standby's change below, but not the fix of bug 1255.
 
 | | before | after |
 |---|---|---|
@@ -48,16 +48,13 @@ On twelve hosts of four cores, the reference's longest diff after 5 s without po
 | 4 | until the last evaluators have the registry's stream at their manifest's cut. Two log servers were still following the cut log from the floor. |
 | 7 | programs catch up, evaluators load, and both work off the writes that have waited |
 
-## Standbys that competed with first copies
-
-After a restart of `estate` at scale 0.3 on four cores, gateways changed an evaluator's copy 48 times in 25 s. Both copies count as loading only while a tenant has a task, so each seemed ahead now and then. A standby with a watch no longer yields, and the two took 14 and 13 CPU seconds side by side.
-A standby now counts as loading until it has been rebuilt, for 20 s at most. It still gets the watches if its first copy is silent. STANDBY_FIGURE
-
 ## What was tried and left
 
 - **Images from 256 KiB on,** in place of 4 MiB, so that small programs restore while the logs start. With the reference at scale 0.18 on four busy cores, 194 copies had one in place of 10. The longest diff was 9.8 and 9.5 s against 13.4 and 10.1.
   But programs took no less CPU for the restart, and in calm traffic the disk wrote a third more. Each would also be audited afterwards.
-- **A quicker load of an evaluator.** Its profile is flat: planning 18%, compiling 10%, page faults 10%, inserting rows 9%, rewriting plans 10%. Four of those ten compile a text again only to quote its rules in errors. Planning is for each tenant's own tables, and cannot be shared as it is.
+- **A standby evaluator that counts as loading until it has been rebuilt** (881c2a13, removed in 9e4fb8a4). After a restart of `estate` at scale 0.3 on four busy cores, gateways changed copy 48 times in 25 s. A standby with a watch no longer yields, and first copies and standbys took 14 and 13 CPU seconds side by side.
+  With the change there were still 38, mostly for under a second, and the longest diff was 31.5 s against 33.1, in one run each. That is within the spread. What still moved the watches was not traced.
+- **A quicker load of an evaluator.** Its profile is flat, and these overlap: planning 18%, compiling 10%, page faults 10%, inserting rows 9%, rewriting plans 10%. Four of the last ten compile a text again, only to quote its rules in errors. Planning is for each tenant's own tables, and cannot be shared as it is.
 
 ## What stands in the way
 

@@ -9,6 +9,6 @@ Also, an evaluator keeps the network under which each query was registered, and 
 
 **The fix.** The role is made in a function that returns before it runs. A node gives memory back after each later catalog, and a later catalog's networks share the plans and files of the one before.
 
-**The result.** With the reference at scale 1, programs take 3,800 MiB in place of 4,500. An idle program of one rule takes 0.57 MiB alone, 0.8 beside 400 others, and 1.0 after three later catalogs. Part of that is the addresses of all nodes, which it still keeps. MEM_FIGURE
+**The result.** With the reference at scale 1, programs take 3,800 MiB in place of 4,500. An idle program of one rule takes 0.57 MiB alone, 0.8 beside 400 others, and 1.0 after three later catalogs. Part of that is the addresses of all nodes, which it still keeps. An evaluator of that network grew by 7 MiB with each revision, and now by 1.
 
 **The tests.** `tests/system/size/test_a_program_does_not_keep_the_rules_of_all_others.py`, and `revisions_that_leave_a_file_alone_neither_store_nor_pack_nor_hold_it_again` in `topology`.

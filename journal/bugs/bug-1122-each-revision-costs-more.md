@@ -6,7 +6,9 @@
 
 **The cause.** Every catalog stored the whole text of every revision within the retention. Each of the versions that one `apply` makes was encoded, hashed, compared and packed whole.
 
-**The fix.** A stored or packed revision leaves out the files that the one before has, and carries the digest of its whole text. In memory, revisions share equal files and plans. A catalog that has every text whole is read as before. APPLY_FIGURE
+**The fix.** A stored or packed revision leaves out the files that the one before has, and carries the digest of its whole text. In memory, revisions share equal files and plans. A catalog that has every text whole is read as before.
+
+**The result.** Twelve changes took 3.8 to 5.3 s of CPU each, on a busy machine, and the last 4.3.
 
 **What remains.** A large file that changes in every revision is still stored once for each, and a host that starts compiles each revision.
 
