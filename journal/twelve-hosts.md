@@ -52,3 +52,6 @@ When half of the machines had finished, 90% and the last, in ms from when the cu
 - *Waiting.* Programs' own turns took 3 ms of a calm cut's way. The rest was spent in queues for packets and for cores, which cuts that came far too often, and false alarms, kept full.
 
 So the work went to [where nodes are](placing-for-storms.md), to how often they talk, and to what an evaluator does for each cut.
+
+## The second question
+What have the changes gained in turn with 0.8.0, on the same twelve hosts, and after a real loss of power? And at [the full size](where-the-time-goes.md), on fifteen, with a kill of all hosts?
