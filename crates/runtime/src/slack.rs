@@ -14,6 +14,6 @@
 use std::time::Duration;
 
 /// What is added to a timeout. A failover has two in a row: a silence, and a grace period.
-pub const SLACK: Duration = Duration::from_millis(230);
+pub const SLACK: Duration = Duration::from_millis(200);
 /// For how long after a sign of crowding. It bridges the lulls in a load, and those between a storm's stages.
 pub const LASTS: Duration = Duration::from_secs(15);

@@ -829,8 +829,8 @@ pub(crate) mod tests {
 
     #[test]
     fn on_crowded_hosts_only_a_standby_stays_longer_with_a_copy_that_answers() {
-        assert_eq!([false, true].map(|is_answering| stays_when_crowded(false, is_answering)), [8, 8]);
-        assert_eq!([false, true].map(|is_answering| stays_when_crowded(true, is_answering)), [9, 28]);
+        assert_eq!([false, true].map(|is_answering| stays_when_crowded(false, is_answering)), [7, 7]);
+        assert_eq!([false, true].map(|is_answering| stays_when_crowded(true, is_answering)), [8, 27]);
     }
 
     impl Role for crate::Outlet {
