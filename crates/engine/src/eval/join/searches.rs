@@ -133,7 +133,7 @@ impl Join<'_, '_> {
         if rows.len() < SAMPLE_SHARE * self.batch_rows() || self.pass.change < 0 || self.context.is_program {
             return self.finish(task(rows));
         }
-        // XXs one to the head, the others are taken to do so too.
+        // The others are taken to add as many rows to the head as those of a sample do.
         let ((sample, rest), head) = (rows.split_at(rows.len() / SAMPLE_SHARE), self.head as usize);
         let before = self.store.tables[head].held();
         self.finish(task(sample))?;
