@@ -31,7 +31,34 @@ pub struct InputLoader {
     /// Where each of its words is among those that are decoded.
     offsets: Vec<usize>,
     /// The rows that the unfinished transaction has deleted, and those that it has inserted.
-    counted: [Vec<RowId>; 2],
+    counted: [UndoLog; 2],
+}
+
+/// Row ids. Those of a large change tend to ascend one by one, and then take no memory.
+#[derive(Default)]
+struct UndoLog(Vec<u32>);
+
+impl UndoLog {
+    /// Marks an item that is no id, but the length of a run which begins with the id before it.
+    const RUN: u32 = 1 << 31;
+
+    fn extend(&mut self, ids: &[RowId]) {
+        for run in ids.chunk_by(|id, next| id + 1 == *next) {
+            self.0.push(run[0]);
+            self.0.extend((run.len() > 1).then_some(UndoLog::RUN | run.len() as u32));
+        }
+    }
+
+    fn into_ids(self) -> Vec<RowId> {
+        let mut ids = Vec::new();
+        for item in self.0 {
+            match (item.checked_sub(UndoLog::RUN), ids.last()) {
+                (Some(length), Some(&first)) => ids.extend(first + 1..first + length),
+                _ => ids.push(item),
+            }
+        }
+        ids
+    }
 }
 
 impl InputLoader {
@@ -105,7 +132,7 @@ impl Loaders {
                     if is_late { table.insert_unindexed(&columns, rows) } else { table.insert_all(&columns, rows) };
                 count_all(table, &ids, (change, loader.ranked), pending);
                 if !is_final {
-                    loader.counted[usize::from(change > 0)].extend_from_slice(&ids);
+                    loader.counted[usize::from(change > 0)].extend(&ids);
                 }
             }
             growth += table.bytes() as i64;
@@ -137,7 +164,7 @@ impl Loaders {
                 table.index_in_bulk(parallelism);
             }
             if !is_final {
-                counted.ids().for_each(|id| loader.counted[usize::from(change > 0)].push(id));
+                loader.counted[usize::from(change > 0)].extend(&Vec::from_iter(counted.ids()));
             }
             pending[loader.table as usize].extend(counted.marked);
             growth += table.bytes() as i64;
@@ -156,7 +183,7 @@ impl Loaders {
         for loader in &mut self.all {
             let (table, pending) = (&mut store.tables[loader.table as usize], &mut pending[loader.table as usize]);
             for (rows, opposite) in std::mem::take(&mut loader.counted).into_iter().zip([1, -1]) {
-                count_all(table, &rows, (opposite, loader.ranked), pending);
+                count_all(table, &rows.into_ids(), (opposite, loader.ranked), pending);
             }
         }
     }
