@@ -4,13 +4,13 @@
 //! So a large array is a mapping of its own, which the kernel resizes. It asks for huge pages, which save most page faults
 //! and misses of the TLB.
 
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 use memmap2::{Advice, MmapMut, RemapOptions};
 
 use crate::{
-    parallel::{Parallelism, has_idle_cores, parallel_map},
+    parallel::{Parallelism, parallel_map},
     ulimit::ulimit,
 };
 
@@ -22,6 +22,8 @@ const MAPPED_BYTES: usize = 2 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// It has huge pages from this size on. Below it, the unused part of the last would be too large a share.
 const HUGE_BYTES: usize = 8 << 20;
+/// One that is being filled gets so many huge pages at a time.
+const PAGES_AHEAD: usize = 4;
 
 /// Items that are plain data.
 #[derive(Debug)]
@@ -66,18 +68,38 @@ impl<T: Pod> Array<T> {
         self[length] = item;
     }
 
-    /// As [`Array::grow`], if all new items are about to be written. Idle cores then take their page faults, which can cost more than filling
-    /// them: a virtual machine may first have to get the memory from its host.
+    /// As [`Array::grow`], if all new items are about to be written.
     pub fn grow_eagerly(&mut self, length: usize) {
-        let new = self.len() * size_of::<T>() / HUGE_PAGE_BYTES..length * size_of::<T>() / HUGE_PAGE_BYTES;
-        self.grow(length);
+        let (old, is_empty) = (size_of_val(&**self), self.is_empty());
+        if is_empty {
+            *self = Array::zeroed(length)
+        } else {
+            self.grow(length)
+        }
+        if let Array::Large(mapping, _) = self {
+            populate(mapping, old..length * size_of::<T>());
+        }
+    }
+
+    /// As [`Array::grow`], if many more items may follow at once. [`Array::trim`] gives back what those have not taken.
+    #[inline]
+    pub fn grow_ahead(&mut self, length: usize) {
         if let Array::Large(mapping, _) = self
-            && new.len() * HUGE_PAGE_BYTES >= HUGE_BYTES
-            && has_idle_cores()
+            && (HUGE_BYTES..length * size_of::<T>()).contains(&mapping.len())
         {
-            let populate =
-                |page| _ = mapping.advise_range(Advice::PopulateWrite, page * HUGE_PAGE_BYTES, HUGE_PAGE_BYTES);
-            parallel_map(Parallelism::default(), new, populate);
+            let new = mapping.len()..mapped_bytes::<T>(length) + (PAGES_AHEAD - 1) * HUGE_PAGE_BYTES;
+            resize(mapping, new.end);
+            populate(mapping, new);
+        }
+        self.grow(length);
+    }
+
+    /// Gives back the huge pages that have no item.
+    pub fn trim(&mut self) {
+        if let Array::Large(mapping, items) = self
+            && mapped_bytes::<T>(*items) < mapping.len()
+        {
+            resize(mapping, mapped_bytes::<T>(*items));
         }
     }
 
@@ -163,6 +185,15 @@ fn resize(mapping: &mut MmapMut, bytes: usize) {
     // SAFETY: `remap` is unsafe because a mapping could come to reach beyond the end of its file. This one has no file.
     unsafe { mapping.remap(bytes, RemapOptions::new().may_move(true)) }.expect("memory for a table");
     advise(mapping);
+}
+
+/// Has spare cores take the page faults of some bytes. Those can cost more than to fill them: a virtual machine may first have to get
+/// the memory from its host.
+fn populate(mapping: &MmapMut, bytes: Range<usize>) {
+    let pages = bytes.start / HUGE_PAGE_BYTES..bytes.end / HUGE_PAGE_BYTES;
+    let threads = Parallelism::default().with_at_most(pages.len()).on_spare_cores();
+    let populate = |page| _ = mapping.advise_range(Advice::PopulateWrite, page * HUGE_PAGE_BYTES, HUGE_PAGE_BYTES);
+    parallel_map(threads, pages.filter(|_| threads.threads > 1), populate);
 }
 
 fn advise(mapping: &MmapMut) {

@@ -5,7 +5,7 @@
 //! to pass it, so a deletion leaves no tombstone. The size depends on the number of keys alone, never on their hashes.
 //!
 //! A large table is resized in slices. Its *successor* is filled a few buckets for each change, and takes over once it has all.
-//! Until then searches use the old table alone.
+//! Until then searches use the old table alone. A step that has paid for a whole pass fills the table anew instead.
 
 use std::ops::Range;
 
@@ -38,8 +38,11 @@ const HUGE_BUCKETS: usize = 1 << 19;
 const SLICED_BUCKETS: usize = 1 << 12;
 const BUCKETS_PER_CHANGE: usize = 2;
 const SLICE_BUCKETS: usize = 64;
-/// Threads resize a table at once if their step has changed at least its size divided by this.
+/// A table is resized at once if its step has changed at least its size divided by this.
 const UNSLICED_SHARE: usize = 16;
+/// It is filled anew only if it has at least the ids below its bound divided by this, and so many at a time.
+const DENSE_SHARE: usize = 4;
+const REFILLED_IDS: usize = 1024;
 /// Threads divide the hashes, and so the buckets, into so many ranges.
 pub(crate) const RANGES: usize = 32;
 
@@ -160,6 +163,45 @@ impl IdTable {
             room if room > 0 && self.successor.is_none() => room.min(wanted),
             _ => self.grow(wanted, &rehash),
         }
+    }
+
+    /// The same in a step of so many `changes`, if it has those ids below a `bound` that are `listed`.
+    ///
+    /// To take them in their order reads their keys as they lie in memory, and the old buckets can go first.
+    #[inline]
+    pub fn make_room_among(
+        &mut self,
+        (wanted, changes): (usize, usize),
+        (bound, is_listed): (u32, impl Fn(u32) -> bool),
+        rehash: impl Rehash,
+    ) -> usize {
+        let (len, buckets) = (self.len(), self.buckets.len());
+        if len >= MOST_LOAD * buckets
+            && (buckets <= SLICED_BUCKETS || changes >= len / UNSLICED_SHARE)
+            && len >= REFILLED_IDS.max(bound as usize / DENSE_SHARE)
+        {
+            self.refill((0..bound).filter(|&id| is_listed(id)), &rehash);
+        }
+        self.make_room(wanted, rehash)
+    }
+
+    #[cold]
+    fn refill(&mut self, ids: impl Iterator<Item = u32>, rehash: &dyn Rehash) {
+        let (buckets, mask, mut ids) = (grown(self.buckets.len()), self.mask, ids.peekable());
+        (self.buckets, self.successor) = Default::default();
+        self.buckets.grow_eagerly(buckets);
+        let (buckets, mut left) = (&mut *self.buckets, self.len as usize);
+        while ids.peek().is_some() {
+            let ids = Buffer::from_iter(ids.by_ref().take(REFILLED_IDS));
+            let hashes = rehash(&ids);
+            hashes.iter().take(AHEAD).for_each(|&hash| Buckets(buckets, mask).prefetch(hash));
+            for (at, (&hash, &id)) in hashes.iter().zip(&*ids).enumerate() {
+                Buckets(buckets, mask).prefetch(hashes.get(at + AHEAD).copied().unwrap_or(hash));
+                place(buckets, hash, mask.slot(hash, id));
+            }
+            left = left.wrapping_sub(ids.len());
+        }
+        assert_eq!(left, 0, "the ids that are listed are those of their hash table");
     }
 
     #[cold]

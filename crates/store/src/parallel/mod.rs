@@ -11,7 +11,7 @@ use std::{
 
 use rayon::ThreadPool;
 
-pub use self::pool::{has_idle_cores, is_in_background};
+pub use self::pool::is_in_background;
 use crate::table::words::BATCH_ROWS;
 
 /// The most threads that a task can use.
@@ -84,6 +84,11 @@ impl Parallelism {
     /// The same, with at most `threads` threads, but at least one.
     pub fn with_at_most(self, threads: usize) -> Parallelism {
         Parallelism { threads: self.threads.min(threads).max(1), ..self }
+    }
+
+    /// The same, with no more threads than the host has cores to spare for the caller.
+    pub fn on_spare_cores(self) -> Parallelism {
+        if self.threads > 1 { self.with_at_most(pool::spare_cores()) } else { self }
     }
 
     fn pool(self) -> Option<Arc<ThreadPool>> {

@@ -41,14 +41,15 @@ pub(crate) fn threads() -> usize {
     CORES.0.min(MAX_THREADS).min(affordable)
 }
 
-/// Whether no more of the host's threads want to run than the process has cores, now or at a recent call. If that is unknown, it is assumed.
-pub fn has_idle_cores() -> bool {
-    static SEEN: Mutex<Option<Instant>> = Mutex::new(None);
+/// How many of the process's cores no other thread of the host wants, now or at a recent call. If that is unknown, all.
+pub(crate) fn spare_cores() -> usize {
+    static MOST: Mutex<Option<(usize, Instant)>> = Mutex::new(None);
     let runnable = || std::fs::read_to_string("/proc/loadavg").ok()?.split([' ', '/']).nth(3)?.parse::<u32>().ok();
-    let are_idle = runnable().zip(CORES.1).is_none_or(|(runnable, cores)| runnable <= cores.count());
-    let mut seen = SEEN.lock().expect("no panic under the lock");
-    *seen = are_idle.then(Instant::now).or(*seen);
-    seen.is_some_and(|seen| seen.elapsed() < IDLE_MEMORY)
+    let spare = |(runnable, cores): (u32, CpuSet)| (cores.count() + 1).saturating_sub(runnable) as usize;
+    let now = runnable().zip(CORES.1).map_or(CORES.0, spare);
+    let mut most = MOST.lock().expect("no panic under the lock");
+    most.take_if(|(cores, seen)| *cores <= now || seen.elapsed() >= IDLE_MEMORY);
+    most.get_or_insert_with(|| (now, Instant::now())).0
 }
 
 /// Whether the calling thread has a lower priority than its process, as the jobs of a standby that nobody reads have.

@@ -82,6 +82,7 @@ impl SymbolCollector {
         tables: impl Iterator<Item = &'a Table>,
         held: impl Iterator<Item = &'a u32>,
     ) {
+        symbols.recent = 0;
         if !self.is_worthwhile(symbols, table_bytes) && !self.is_due && self.collection.is_none() {
             return;
         }

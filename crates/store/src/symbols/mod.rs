@@ -53,9 +53,11 @@ pub struct Symbols {
     hasher: Seeded,
     text_bytes: usize,
     longest: usize,
+    /// How many are new since the last step, which its collector tells it of.
+    recent: usize,
 }
 
-crate::image_of_fields!(Symbols { texts, ids, words, digests, text_bytes, longest; temporary, hasher });
+crate::image_of_fields!(Symbols { texts, ids, words, digests, text_bytes, longest; temporary, hasher, recent });
 
 impl Symbols {
     /// An interner that has [`Symbols::digests`].
@@ -236,7 +238,10 @@ impl Symbols {
 
     fn intern_hashed(&mut self, text: &[u8], hash: u64) -> u32 {
         self.find(text, hash).unwrap_or_else(|| {
-            self.words.make_room(1, |words: &[u32]| hashes(&self.texts, &self.hasher, words));
+            let listed = (self.ids.bound(), |word| self.texts.get(word).is_some());
+            self.words
+                .make_room_among((1, self.recent), listed, |words: &[u32]| hashes(&self.texts, &self.hasher, words));
+            self.recent += 1;
             let word = self.ids.take();
             self.texts.set(word, text);
             if let Some(digests) = &mut self.digests {

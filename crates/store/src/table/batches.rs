@@ -3,7 +3,7 @@
 //! A list of ids is a [`Column`] too: if all rows of a batch are the same, it has only one.
 
 use super::{
-    NEW, Record, TOUCHED, Table, VACANT,
+    FLOOD_ROWS, NEW, Record, TOUCHED, Table, VACANT,
     hash::{Hasher, RowId},
     record::{OMITTED, Records, Rows},
     search::{Key, Keys, find_all, is_zero, with_key},
@@ -184,8 +184,15 @@ impl Table {
         let hashes = Buffer::from_iter(missing.iter().map(|&at| key.hash(hasher, key.nth(keys, at as usize))));
         let (missing, hashes, stride, mut done) = (&missing[..], &hashes[..], self.records.stride as usize, 0);
         while done < missing.len() {
-            let room = self.rows.make_room(missing.len() - done, |ids: &[RowId]| key.hashes(self.records.rows(), ids));
-            self.records.words.grow(self.ids.bound_after(room) * stride);
+            let (rows, changes) = (self.records.rows(), self.touched.len());
+            let listed = (self.ids.bound(), |id| rows.get(id, 0) & VACANT == 0);
+            let room = self
+                .rows
+                .make_room_among((missing.len() - done, changes), listed, |ids: &[RowId]| key.hashes(rows, ids));
+            match self.ids.bound_after(room) * stride {
+                words if changes >= FLOOD_ROWS => self.records.words.grow_ahead(words),
+                words => self.records.words.grow(words),
+            }
             reserve_ahead(&mut self.touched, room);
             let (mut table, records) = (self.rows.writer(), &mut *self.records.words);
             hashes[done + 1..].iter().take(AHEAD - 1).for_each(|&hash| table.buckets().prefetch(hash));

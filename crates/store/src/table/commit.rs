@@ -4,7 +4,7 @@
 //! table that is half empty moves a few rows from its end into the gaps, for each row that goes.
 
 use super::{
-    NEW, OLD, TOUCHED, Table, VACANT, clear,
+    FLOOD_ROWS, NEW, OLD, TOUCHED, Table, VACANT, clear,
     hash::RowId,
     search::{Key, with_key},
     words::{BATCH_ROWS, borrow},
@@ -41,6 +41,9 @@ impl Table {
         self.remove_uncounted(&touched[..gone]);
         if self.bound() as usize > most_records {
             self.move_last(copies);
+        }
+        if touched.len() >= FLOOD_ROWS {
+            self.records.words.trim();
         }
         self.committed = self.present;
         clear(&mut touched);

@@ -59,6 +59,9 @@ const TABLE_BYTES: usize = 144;
 /// More than a row takes in a hash table or in an index.
 const ENTRY_BYTES: usize = 48;
 
+/// A step that has touched so many rows of a table is likely to bring many more.
+const FLOOD_ROWS: usize = 1 << 17;
+
 /// A longer list of rows is freed with its step.
 const KEPT_ROWS: usize = 64;
 

@@ -21,7 +21,7 @@ use std::{collections::BTreeSet, ops::Range};
 use cutwater_plan::value::{Patterns, Steps};
 use cutwater_store::{
     buffer::Buffer,
-    parallel::{Parallelism, has_idle_cores, is_in_background},
+    parallel::{Parallelism, is_in_background},
     symbols::Symbols,
     table::{Table, codec::Gathered, hash::RowId},
 };
@@ -107,21 +107,23 @@ impl Context {
 
     /// The threads for a large task that counts rows in a table, if it is to have several.
     pub fn threads(&self) -> Option<Parallelism> {
-        let is_long = self.is_program && (!self.has_loaded || self.turns > SHORT_TURNS);
-        match self.threading {
-            _ if self.parallelism.threads < LEAST_THREADS => None,
-            Threading::Always => Some(self.parallelism),
-            _ if !has_idle_cores() => None,
-            _ if is_long => Some(self.parallelism),
-            _ if is_in_background() => None,
-            _ => Some(self.parallelism.with_at_most(SHORT_STEP_THREADS)),
-        }
+        Some(self.spare_threads()).filter(|it| it.threads >= LEAST_THREADS)
     }
 
-    /// The same for one that only goes through so many rows.
+    /// The same for one that only goes through so many rows, which takes no more CPU on threads.
     #[inline]
     pub(crate) fn threads_for_pass(&self, rows: usize) -> Option<Parallelism> {
-        if rows >= self.large_rows() { self.threads() } else { None }
+        (rows >= self.large_rows()).then(|| self.spare_threads()).filter(|it| it.threads > 1)
+    }
+
+    fn spare_threads(&self) -> Parallelism {
+        let is_long = self.is_program && (!self.has_loaded || self.turns > SHORT_TURNS);
+        match self.threading {
+            Threading::Always => self.parallelism,
+            _ if is_long => self.parallelism.on_spare_cores(),
+            _ if is_in_background() => self.parallelism.with_at_most(1),
+            _ => self.parallelism.with_at_most(SHORT_STEP_THREADS).on_spare_cores(),
+        }
     }
 
     /// From how many rows on it is worth waking threads to count them.
