@@ -1,11 +1,8 @@
 //! The results of an evaluator, in the form in which they are written to the stream.
 
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
+use std::sync::{
+    Arc,
+    atomic::{AtomicU32, Ordering::Relaxed},
 };
 
 use cutwater_engine::StepCost;
@@ -16,8 +13,6 @@ use cutwater_stream::{Payload, Sharding};
 
 /// Rows are compressed if they come to a step divided by this.
 const COMPRESSED_SHARE: usize = 16;
-/// If a relation has so many steps' worth, one of those tells whether that pays.
-const SAMPLED_STEPS: usize = 4;
 
 /// A part of a result.
 pub(crate) enum Output<Rows = Payload> {
@@ -67,14 +62,6 @@ impl Steps {
                 _ => groups.push(Output::Rows(relation, vec![changes])),
             }
         }
-        let mut sampled = BTreeMap::new();
-        for like in groups.chunk_by(|a, b| matches!((a, b), (Output::Rows(a, _), Output::Rows(b, _)) if a == b)) {
-            if let Some(Output::Rows(relation, lists)) =
-                like.get(like.len() / 2).filter(|_| like.len() >= SAMPLED_STEPS)
-            {
-                sampled.entry(*relation).or_insert_with(|| Payload::shrinks(lists));
-            }
-        }
         let outputs = parallel_map(parallelism.with_at_most(bytes / step_bytes / 2), groups, |group| {
             let (relation, lists) = match group {
                 Output::Rows(relation, lists) => (relation, lists),
@@ -83,8 +70,7 @@ impl Steps {
             let payloads = match size(&lists) < step_bytes / COMPRESSED_SHARE {
                 true => lists.into_iter().map(Payload::from).collect(),
                 false => {
-                    let sharding = tenant_columns[relation.0].map(|column| Sharding { column, shards });
-                    Payload::pack(&lists, sharding, sampled.get(&relation) != Some(&false))
+                    Payload::compress(&lists, tenant_columns[relation.0].map(|column| Sharding { column, shards }))
                 }
             };
             payloads.into_iter().map(|rows| Output::Rows(relation, rows)).collect()

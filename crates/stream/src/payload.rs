@@ -6,9 +6,6 @@
 //! copies it. A publisher that has other threads compresses such a cut on them first. Where shards read it, it divides the rows
 //! by shard as well, and its own thread then never looks inside.
 //!
-//! Texts that are mostly random, such as digests, hardly shrink, and to compress them takes as long as to encode them. A publisher that
-//! has found so of a sample only divides the rest.
-//!
 //! Which form some rows have changes nothing that a reader is given, but for their order.
 
 use bytes::Bytes;
@@ -20,8 +17,6 @@ use crate::frame::CHUNK_BYTES;
 
 /// Compression lowers the weight of rows by this factor at most.
 const MAX_WEIGHT_RATIO: usize = 8;
-/// It pays if it saves the bytes divided by this.
-const LEAST_SAVED_SHARE: usize = 5;
 
 /// Some changes of one relation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,8 +33,8 @@ struct Compressed {
     /// The size of the changes.
     size: usize,
     deleted_size: usize,
-    /// The length of their bytes, unless those have been left as they are.
-    length: Option<usize>,
+    /// The length of their bytes.
+    length: usize,
     bytes: Bytes,
     /// A column, and the shard of every tenant that it names.
     owner: Option<(usize, Shard)>,
@@ -63,21 +58,9 @@ impl From<Changes> for Payload {
 impl Payload {
     /// The same changes, in compressed chunks. With a sharding, each has the rows of one shard.
     pub fn compress(lists: &[Changes], sharding: Option<Sharding>) -> Vec<Payload> {
-        Payload::pack(lists, sharding, true)
-    }
-
-    /// Whether to compress rows like these is worth its time.
-    pub fn shrinks(sample: &[Changes]) -> bool {
-        let lengths = sample.iter().map(|list| (list.bytes().len(), lz4_flex::block::compress(list.bytes()).len()));
-        let (before, after) = lengths.fold((0, 0), |all, list| (all.0 + list.0, all.1 + list.1));
-        after <= before - before / LEAST_SAVED_SHARE
-    }
-
-    /// As [`Payload::compress`] if the rows [`shrink`](Payload::shrinks). Otherwise it only divides them.
-    pub fn pack(lists: &[Changes], sharding: Option<Sharding>, shrink: bool) -> Vec<Payload> {
         let Some(Sharding { column, shards }) = sharding else {
             let lists = lists.iter().cloned().map(Payload::from).flat_map(Payload::split);
-            return lists.map(|list| pack(&list.into_changes(), None, shrink)).collect();
+            return lists.map(|list| compress(&list.into_changes(), None)).collect();
         };
         let (mut divider, mut owners) = (Divider::new(column, CHUNK_BYTES), Vec::new());
         for list in lists {
@@ -89,9 +72,9 @@ impl Payload {
                 })
             });
         }
-        let pack_all =
-            |(lists, shard): (Vec<_>, _)| lists.into_iter().map(move |list| pack(&list, Some((column, shard)), shrink));
-        divider.finish().zip(owners).flat_map(pack_all).collect()
+        let compress_all =
+            |(lists, shard): (Vec<_>, _)| lists.into_iter().map(move |list| compress(&list, Some((column, shard))));
+        divider.finish().zip(owners).flat_map(compress_all).collect()
     }
 
     /// The [size](Changes::size) of the changes, as plain rows.
@@ -130,8 +113,7 @@ impl Payload {
         match self.0 {
             Form::Plain(changes) => changes,
             Form::Compressed(compressed) => {
-                let Some(length) = compressed.length else { return Changes::from_bytes(compressed.bytes) };
-                let bytes = lz4_flex::block::decompress(&compressed.bytes, length);
+                let bytes = lz4_flex::block::decompress(&compressed.bytes, compressed.length);
                 Changes::from_bytes(bytes.expect("a chunk that has passed its checksum").into())
             }
         }
@@ -173,12 +155,9 @@ fn deleted_size(changes: &Changes) -> usize {
     deletes * changes.size().div_ceil(rows.max(1))
 }
 
-fn pack(changes: &Changes, owner: Option<(usize, Shard)>, shrink: bool) -> Payload {
-    let (bytes, length) = match changes.bytes() {
-        bytes if shrink => (Bytes::copy_from_slice(&lz4_flex::block::compress(bytes)), Some(bytes.len())),
-        bytes => (bytes.clone(), None),
-    };
-    let (size, deleted_size) = (changes.size(), deleted_size(changes));
+fn compress(changes: &Changes, owner: Option<(usize, Shard)>) -> Payload {
+    let bytes = Bytes::copy_from_slice(&lz4_flex::block::compress(changes.bytes()));
+    let (size, deleted_size, length) = (changes.size(), deleted_size(changes), changes.bytes().len());
     Payload(Form::Compressed(Box::new(Compressed { size, deleted_size, length, bytes, owner })))
 }
 
@@ -212,9 +191,9 @@ mod tests {
             rows
         };
         let shardings = [(0, 3), (0, 4), (2, 3)].map(|(column, shards)| Some(Sharding { column, shards }));
-        for (sharding, shrink) in shardings.into_iter().chain([None]).flat_map(|it| [(it, true), (it, false)]) {
+        for sharding in shardings.into_iter().chain([None]) {
             let lists = [plain.clone(), plain.coded(CHUNK_BYTES)];
-            let (compressed, twice) = (Payload::pack(&lists, sharding, shrink), [(); 2].map(|()| plain.clone().into()));
+            let (compressed, twice) = (Payload::compress(&lists, sharding), [(); 2].map(|()| plain.clone().into()));
             for shard in (0..3).map(|index| Shard::Tenants { index, of: 3 }).chain([Shard::Operator]) {
                 assert_eq!(of_shard(&compressed, shard), of_shard(&twice, shard), "{sharding:?}");
             }
