@@ -50,6 +50,8 @@ pub(crate) use self::{
 
 /// Threads that count rows take up to three times the CPU of one, so fewer than this gain too little.
 const LEAST_THREADS: usize = 4;
+/// In a storm the next hop needs cores too, so this many must be to spare.
+const LEAST_STORM_THREADS: usize = 6;
 /// Beside other nodes, a step has no more than this in its first third of a second, which is about so many turns.
 const SHORT_STEP_THREADS: usize = 8;
 const SHORT_TURNS: usize = 32;
@@ -107,7 +109,9 @@ impl Context {
 
     /// The threads for a large task that counts rows in a table, if it is to have several.
     pub fn threads(&self) -> Option<Parallelism> {
-        Some(self.spare_threads()).filter(|it| it.threads >= LEAST_THREADS)
+        let least =
+            if self.threading == Threading::Always || self.is_long() { LEAST_THREADS } else { LEAST_STORM_THREADS };
+        (self.parallelism.threads >= least).then(|| self.spare_threads()).filter(|it| it.threads >= least)
     }
 
     /// The same for one that only goes through so many rows, which takes no more CPU on threads.
@@ -116,11 +120,14 @@ impl Context {
         (rows >= self.large_rows()).then(|| self.spare_threads()).filter(|it| it.threads > 1)
     }
 
+    fn is_long(&self) -> bool {
+        self.is_program && (!self.has_loaded || self.turns > SHORT_TURNS)
+    }
+
     fn spare_threads(&self) -> Parallelism {
-        let is_long = self.is_program && (!self.has_loaded || self.turns > SHORT_TURNS);
         match self.threading {
             Threading::Always => self.parallelism,
-            _ if is_long => self.parallelism.on_spare_cores(),
+            _ if self.is_long() => self.parallelism.on_spare_cores(),
             _ if is_in_background() => self.parallelism.with_at_most(1),
             _ => self.parallelism.with_at_most(SHORT_STEP_THREADS).on_spare_cores(),
         }
