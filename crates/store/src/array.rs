@@ -245,6 +245,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_array_that_has_grown_ahead_keeps_its_items_and_gives_back_the_rest() {
+        let (mut array, length) = (Array::<u32>::default(), 3 * HUGE_BYTES / 4 + 1);
+        for at in 0..length {
+            array.grow_ahead(at + 1);
+            array[at] = at as u32;
+        }
+        array.trim();
+        assert!(array.iter().copied().eq(0..length as u32));
+        assert!(matches!(array, Array::Large(mapping, _) if mapping.len() == 3 * HUGE_BYTES + HUGE_PAGE_BYTES));
+    }
+
+    #[test]
     fn items_outlast_growing_and_shrinking_across_the_size_of_a_mapping() {
         let mut array = Array::<u32>::default();
         for length in [3, 1000, MAPPED_BYTES / 4 + 1, MAPPED_BYTES * 2, MAPPED_BYTES / 2, MAPPED_BYTES, 7] {

@@ -58,8 +58,31 @@ fn a_join_with_a_document_costs_its_rows_and_the_document_and_not_their_product(
 
 #[test]
 fn a_document_that_no_row_leads_to_is_not_parsed() {
-    let body = r#"score(t, n), link(t, d), json_number(d, "/first") = 0"#;
+    let body = r#"score(t, m), link(t, d), n = max(m, json_number(d, "/first"))"#;
     let works_beside =
         |members| works(body, &[(LINK, document("t", 1)), (LINK, document("other", members)), (SCORE, scores())])[0];
     assert_eq!(works_beside(1), works_beside(ROWS));
+}
+
+#[test]
+fn only_the_members_that_a_rule_reads_are_kept() {
+    let bytes = |value: &str| {
+        let mut tenant =
+            tenant_with(Budget::default(), "n: number", &format!("answer(n) :- link(t, d), score(t, m), n = {value}."));
+        tenant.change(LINK, &document("t", 10 * ROWS));
+        assert_eq!(write(&mut tenant, SCORE, ["+t,1"]), ["0: +1"]);
+        tenant.usage().bytes
+    };
+    let (parsing, not) = (bytes(r#"max(m, coalesce(json_number(d, "/none"), 0))"#), bytes("min(m, strlen(d))"));
+    assert!(parsing < not + not / 10, "{parsing} against {not}");
+}
+
+#[test]
+fn members_are_joined_with_the_rows_of_their_own_document() {
+    let rule = r#"answer(n) :- link(t, d), n = json_number(json_each(d, "/items"), "/id"), score(t, n)."#;
+    let mut tenant = tenant_with(Budget::default(), "n: number", rule);
+    [document("t", 2), document("u", 4)].iter().for_each(|rows| tenant.change(LINK, rows));
+    assert_eq!(write(&mut tenant, SCORE, ["+t,1", "+t,2", "+u,3"]), ["0: +1 +3"]);
+    tenant.change(LINK, &document("t", 2).negated());
+    assert_eq!(commit(&mut tenant), ["0: -1"]);
 }

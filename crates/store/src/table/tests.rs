@@ -33,6 +33,23 @@ fn assert_same(table: &Table, index: IndexId, model: &BTreeMap<Row, i64>, probes
 
 /// It grows large enough to be resized in slices, is widened twice on the way, and shrinks a little at a time.
 #[test]
+fn rows_are_found_after_their_hash_table_has_been_filled_anew_around_vacant_records() {
+    let (mut table, mut present) = (Table::new([Type::Symbol].into(), 0), Vec::new());
+    for step in 0..4 {
+        let (kept, gone) = std::mem::take(&mut present).into_iter().partition::<Vec<u32>, _>(|word| word % 5 != step);
+        let new = Vec::from_iter(step << 20..(step << 20) + (20_000 << step));
+        gone.chunks(BATCH_ROWS).for_each(|rows| _ = table.add_all(&[rows], rows.len(), -1));
+        table.commit();
+        new.chunks(BATCH_ROWS).for_each(|rows| _ = table.add_all(&[rows], rows.len(), 1));
+        table.commit();
+        present = [kept, new].concat();
+        assert_eq!(table.present(), present.len());
+        assert!(present.chunks(BATCH_ROWS).all(|rows| !table.find_all(&[rows]).contains(&NONE)));
+        assert!(gone.chunks(BATCH_ROWS).all(|rows| table.find_all(&[rows]).iter().all(|&id| id == NONE)));
+    }
+}
+
+#[test]
 fn rows_counts_and_groups_are_those_of_a_map() {
     let (mut table, mut model) = (Table::new([Type::Number; 2].into(), 0), BTreeMap::<Row, i64>::new());
     let (index, random) = (table.index(&[0, 1], None), &mut fastrand::Rng::with_seed(1));

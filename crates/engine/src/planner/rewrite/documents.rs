@@ -10,6 +10,7 @@
 use std::collections::BTreeSet;
 
 use cutwater_plan::{Atom, Expression, Functor, Literal, Partial, Rule, Term, Test, Variable, value::Builtin};
+use cutwater_rows::Type;
 
 use super::{Rewriter, needed_of, size};
 use crate::{
@@ -62,8 +63,12 @@ impl Rewriter<'_> {
         let is_taken = |at: usize| owner.computes(at) || only_filters(at) && rule.body[at].atom().is_some();
         let (taken, rest): (Vec<_>, Vec<_>) = (0..rule.body.len()).partition(|&at| is_taken(at));
         let literals = |places: &[usize]| Vec::from_iter(places.iter().map(|&at| rule.body[at].clone()));
-        let (rest, computed) = (literals(&rest), Vec::from_iter(owner.computed.iter().map(|(_, it)| it.clone())));
-        let kept = needed_of(&literals(&taken), &rest, &rule.head);
+        let (mut rest, mut computed) =
+            (literals(&rest), Vec::from_iter(owner.computed.iter().map(|(_, it)| it.clone())));
+        for expression in rest.iter_mut().flat_map(Literal::expressions_mut) {
+            name_members(expression, &owner.known, &mut rule.variables, &mut computed);
+        }
+        let kept = needed_of(&[literals(&taken), computed.clone()].concat(), &rest, &rule.head);
         let mut body = if before.iter().all(|at| taken.contains(at)) {
             let lookups = taken.iter().copied().filter(|&at| at != owner.at && !owner.computes(at));
             literals(&Vec::from_iter([owner.at].into_iter().chain(lookups)))
@@ -112,13 +117,37 @@ impl Owner {
     }
 }
 
+/// Gives a variable to each part of an expression that reads a document and needs only `known` ones, so that the document need not be
+/// kept for it. Within a `coalesce`, a part that has no value would not end the rule's instance.
+fn name_members(expression: &mut Expression, known: &Variables, kinds: &mut Vec<Type>, named: &mut Vec<Literal>) {
+    if applies(expression, Builtin::takes_parsed) && is_known(expression, known) {
+        let variable = Variable(kinds.len());
+        kinds.push(kind_of(expression, kinds));
+        named.push(Literal::Let(variable, std::mem::replace(expression, Expression::Variable(variable))));
+    } else if let Expression::Apply(functor, arguments) = expression
+        && *functor != Functor::Coalesce
+    {
+        arguments.iter_mut().for_each(|argument| name_members(argument, known, kinds, named));
+    }
+}
+
+fn kind_of(expression: &Expression, kinds: &[Type]) -> Type {
+    match expression {
+        Expression::Variable(variable) => kinds[variable.0],
+        Expression::Constant(constant) => constant.kind(),
+        Expression::Apply(functor, arguments) => functor.result(kind_of(&arguments[0], kinds)),
+    }
+}
+
+fn is_known(expression: &Expression, known: &Variables) -> bool {
+    let mut is_known = true;
+    expression.visit_variables(&mut |variable| is_known &= known.contains(&variable));
+    is_known
+}
+
 /// A literal as it runs once some variables are known, if it can: an equation may then bind one of its sides.
 fn run_after(literal: &Literal, known: &Variables) -> Option<Literal> {
-    let has = |expression: &Expression| {
-        let mut has_all = true;
-        expression.visit_variables(&mut |variable| has_all &= known.contains(&variable));
-        has_all
-    };
+    let has = |expression: &Expression| is_known(expression, known);
     let solved = |unknown: &Expression, value: &Expression| match unknown {
         Expression::Variable(variable) if has(value) => Some(Literal::Let(*variable, value.clone())),
         _ => None,
@@ -163,6 +192,11 @@ fn counts_members(bound: &Expression) -> bool {
 
 fn applies(expression: &Expression, is_wanted: fn(Builtin) -> bool) -> bool {
     let Expression::Apply(functor, arguments) = expression else { return false };
-    matches!(*functor, Functor::Builtin(it) | Functor::Total(Partial::Builtin(it)) if is_wanted(it))
-        || arguments.iter().any(|argument| applies(argument, is_wanted))
+    let is_itself = match *functor {
+        Functor::Builtin(it) | Functor::Total(Partial::Builtin(it)) | Functor::FaultOf(Partial::Builtin(it)) => {
+            is_wanted(it)
+        }
+        _ => false,
+    };
+    is_itself || arguments.iter().any(|argument| applies(argument, is_wanted))
 }
