@@ -2,6 +2,7 @@
 
 use cutwater_datalog::{File, compile};
 use cutwater_engine::DeltaRules;
+use cutwater_plan::RelationId;
 
 use super::*;
 
@@ -19,19 +20,26 @@ fn scores() -> Changes {
     changes((0..ROWS).map(|n| format!("+t,{n}")))
 }
 
+fn program(rule: &str) -> Plan {
+    let inputs = ".decl link(a: symbol, b: symbol) .decl score(a: symbol, n: number) .input link, score";
+    let text = format!("{inputs} .decl answer(n: number) .output answer {rule}");
+    compile(&[File::new("p.dl", text)]).unwrap_or_else(|errors| panic!("{errors}"))
+}
+
+fn input(plan: &Plan, view: usize) -> RelationId {
+    plan.inputs().find(|(_, input)| input.name == VIEWS[view].0).unwrap().0
+}
+
 /// All the work of some writes, in a program and in a query. Each must end with an answer for every score.
 fn works(body: &str, writes: &[(usize, Changes)]) -> [u64; 2] {
     let rule = format!("answer(n) :- {body}.");
-    let inputs = ".decl link(a: symbol, b: symbol) .decl score(a: symbol, n: number) .input link, score";
-    let text = format!("{inputs} .decl answer(n: number) .output answer {rule}");
-    let plan = compile(&[File::new("p.dl", text)]).unwrap_or_else(|errors| panic!("{errors}"));
+    let plan = program(&rule);
     let (mut program, mut tenant) = (DeltaRules::new(&plan), tenant_with(Budget::default(), "n: number", &rule));
     let mut answers = Vec::new();
     for (view, rows) in writes {
-        let (input, _) = plan.inputs().find(|(_, input)| input.name == VIEWS[*view].0).unwrap();
         tenant.change(*view, rows);
         answers = commit(&mut tenant);
-        assert_eq!(step_of(&mut program, &vec![(input, rows.clone())]), answers, "{body}");
+        assert_eq!(step_of(&mut program, &vec![(input(&plan, *view), rows.clone())]), answers, "{body}");
     }
     assert_eq!(answers, [format!("0: {}", written(&changes((0..ROWS).map(|n| format!("+{n}")))))], "{body}");
     [program.work(), tenant.usage().work]
@@ -67,11 +75,11 @@ fn a_document_that_no_row_leads_to_is_not_parsed() {
 #[test]
 fn only_the_members_that_a_rule_reads_are_kept() {
     let bytes = |value: &str| {
-        let mut tenant =
-            tenant_with(Budget::default(), "n: number", &format!("answer(n) :- link(t, d), score(t, m), n = {value}."));
-        tenant.change(LINK, &document("t", 10 * ROWS));
-        assert_eq!(write(&mut tenant, SCORE, ["+t,1"]), ["0: +1"]);
-        tenant.usage().bytes
+        let plan = program(&format!("answer(n) :- link(t, d), score(t, m), n = {value}."));
+        let mut program = DeltaRules::new(&plan);
+        let rows = vec![(input(&plan, LINK), document("t", 10 * ROWS)), (input(&plan, SCORE), changes(["+t,1"]))];
+        assert_eq!(step_of(&mut program, &rows), ["0: +1"]);
+        program.profile().bytes()
     };
     let (parsing, not) = (bytes(r#"max(m, coalesce(json_number(d, "/none"), 0))"#), bytes("min(m, strlen(d))"));
     assert!(parsing < not + not / 10, "{parsing} against {not}");
