@@ -32,8 +32,6 @@ use crate::{
 const LANES: usize = 16;
 /// A lane's turn is a morsel of work. If it encodes its rows, it is so many, to fill a chunk.
 const ENCODING_MORSELS: usize = 2;
-/// Encoding is not charged, and takes as long as the work that is for each so many words of a row.
-const ENCODED_WORDS: usize = 4;
 
 /// What a join runs: its steps, and unless it is from scratch, its trigger and the changed rows.
 #[derive(Clone, Copy)]
@@ -123,7 +121,7 @@ impl Join<'_, '_> {
         self.complete_indexes(task)?;
         let mut seeds = 0..task.seeds.map_or(0, |(_, rows)| rows.len());
         let pause = match self.context.is_program {
-            true => self.meter.work - self.of_same_time(self.context.large_work()) as i64,
+            true => self.meter.work - self.context.large_work() as i64,
             false if seeds.len() >= self.context.large_rows() && self.reader.is_some() && self.is_divisible(task) => {
                 i64::MAX
             }
@@ -181,18 +179,7 @@ impl Join<'_, '_> {
     }
 
     fn turn_work(&self) -> usize {
-        let morsels = if self.maintenance == Maintenance::Stateless { ENCODING_MORSELS } else { 1 };
-        self.of_same_time(morsels * self.context.parallelism.work)
-    }
-
-    /// The work of this join that takes as long as so much of another.
-    #[inline]
-    fn of_same_time(&self, work: usize) -> usize {
-        if self.maintenance != Maintenance::Stateless {
-            return work;
-        }
-        let head = &self.borrowed.map_or(&self.store.tables[..], |it| it.tables)[self.head as usize];
-        work.div_ceil((head.width() / ENCODED_WORDS).max(1))
+        self.context.parallelism.work * if self.maintenance == Maintenance::Stateless { ENCODING_MORSELS } else { 1 }
     }
 
     fn run_lane(&mut self, task: Task, lane: &mut Lane) -> Metered {
