@@ -13,8 +13,6 @@ use cutwater_stream::{Payload, Sharding};
 
 /// Rows are compressed if they come to a step divided by this.
 const COMPRESSED_SHARE: usize = 16;
-/// To divide so many bytes of rows in their chunks takes about as long as to compress one.
-const DIVIDED_PER_COMPRESSED: usize = 32;
 
 /// A part of a result.
 pub(crate) enum Output<Rows = Payload> {
@@ -58,7 +56,7 @@ impl Steps {
                     continue;
                 }
             };
-            bytes += changes.bytes().len() + changes.size() / DIVIDED_PER_COMPRESSED;
+            bytes += changes.size();
             match groups.last_mut() {
                 Some(Output::Rows(same, lists)) if *same == relation && size(lists) < step_bytes => lists.push(changes),
                 _ => groups.push(Output::Rows(relation, vec![changes])),

@@ -340,21 +340,18 @@ fn push_input(input: Vec<Arrival>, evaluator: &mut dyn Evaluator) {
 
 /// Pulls until `unfinished` results are complete, or reach this size, or have taken a step's work, or a large step's commit is next.
 /// With none unfinished, runs the deferred cleanup.
-///
-/// On a busy host, to pass a large step between threads takes longer than to make that many narrow rows. So those that are
-/// ready come along, up to this size as they are stored.
 fn pull(evaluator: &mut DeltaRules, mut unfinished: usize, limit: usize, is_large: bool) -> Vec<Output<Changes>> {
-    let (mut parts, mut bytes, mut stored, enough) = (Vec::new(), 0, 0, evaluator.work() + STEP_WORK);
+    let (mut parts, mut bytes, enough) = (Vec::new(), 0, evaluator.work() + STEP_WORK);
     if unfinished == 0 {
         assert_eq!(evaluator.pull(), None, "a result without a cut");
     }
-    while unfinished > 0 && (bytes < limit || is_large && stored < limit && evaluator.has_ready_part()) {
+    while unfinished > 0 && bytes < limit {
         let Some(part) = evaluator.pull() else {
             assert!(evaluator.exhausted().is_some(), "a cut without a result");
             break;
         };
         match &part {
-            Part::Rows(_, changes) => (bytes, stored) = (bytes + changes.size(), stored + changes.bytes().len()),
+            Part::Rows(_, changes) => bytes += changes.size(),
             Part::End if evaluator.work() >= enough || is_large && evaluator.has_large_commit() => unfinished = 0,
             Part::End => unfinished -= 1,
         }
@@ -366,7 +363,7 @@ fn pull(evaluator: &mut DeltaRules, mut unfinished: usize, limit: usize, is_larg
     parts
 }
 
-/// Decompresses all payloads, with a thread for each few steps' worth of bytes.
+/// Decompresses all payloads, with a thread for each few steps' worth.
 fn decompress(input: &mut [Arrival], parallelism: Parallelism, step_bytes: usize) {
     let mut payloads = Vec::new();
     for arrival in input {
@@ -377,7 +374,7 @@ fn decompress(input: &mut [Arrival], parallelism: Parallelism, step_bytes: usize
         }
     }
     payloads.retain(|rows| rows.is_compressed());
-    let steps = payloads.iter().map(|rows| rows.length()).sum::<usize>() / step_bytes;
+    let steps = payloads.iter().map(|rows| rows.size()).sum::<usize>() / step_bytes;
     parallel_map(parallelism.with_at_most(steps / 4), payloads, |rows| *rows = rows.clone().into_changes().into());
 }
 

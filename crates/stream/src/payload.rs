@@ -85,15 +85,7 @@ impl Payload {
         }
     }
 
-    /// The length of their [bytes](Changes::bytes).
-    pub fn length(&self) -> usize {
-        match &self.0 {
-            Form::Plain(changes) => changes.bytes().len(),
-            Form::Compressed(compressed) => compressed.length,
-        }
-    }
-
-    /// About how much of their size is of deletes. It is 0 only if there are none.
+    /// About how much of that is of deletes. It is 0 only if there are none.
     pub fn deleted_size(&self) -> usize {
         match &self.0 {
             Form::Plain(changes) => deleted_size(changes),

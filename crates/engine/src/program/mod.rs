@@ -248,11 +248,6 @@ impl DeltaRules {
         matches!(self.phase, Phase::Committing) && (self.has_large_input || self.context.turns > 0)
     }
 
-    /// Whether the next pull has nothing to compute.
-    pub fn has_ready_part(&self) -> bool {
-        !self.result.is_empty()
-    }
-
     /// What the latest transaction has taken, whether it has been finished or not.
     pub fn step_cost(&self) -> StepCost {
         StepCost { longest_turn: self.context.sampler.longest_turn(), growth: self.peak_growth as u64 }
