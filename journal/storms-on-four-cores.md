@@ -1,7 +1,7 @@
 # A storm's way through the programs, on hosts of four cores
 
 ## The problem
-The last diff of a storm is to come within 2 s on such hosts. On twelve of them, with first copies spread evenly, the programs took these times. They are ms after the cut was taken, from one run of each placement, before any change below.
+The last diff of a storm is to come within 2 s on such hosts. On twelve of them, with first copies spread evenly, the programs took these times. They are ms after the cut was taken, in three runs with different placements, before any change below.
 
 | the reference | storm | restore |
 |---|---|---|
@@ -38,7 +38,7 @@ One build had a switch for each, on a quiet machine of 32 cores. Figures are ms 
 | as it was, counting on one thread | 575 (410 to 790) | 920 (740 to 980) |
 | filled anew, and runs | 560 (410 to 720) | 805 (730 to 990) |
 | and with two more cores for faults and passes | 530 (420 to 710) | 795 (680 to 940) |
-| and counting on three threads, for 30% more of the programs' CPU | 535 (420 to 600) | 855 (740 to 1,010) |
+| and counting on three threads, for a third more of the programs' CPU | 535 (420 to 600) | 855 (740 to 1,010) |
 | *the whole cluster and its clients on four cores; six of each* | | |
 | as it was, counting on one thread | 985 (810 to 1,340) | 1,305 (1,190 to 1,900) |
 | with all, and the two of the last section | 1,010 (850 to 1,160) | 1,240 (1,160 to 1,380) |
