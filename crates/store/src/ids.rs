@@ -61,7 +61,17 @@ impl Ids {
         list.few.pop().unwrap_or_else(|| list.bitmap.as_mut().expect("a free id").take_lowest())
     }
 
-    /// The same so many times.
+    /// Asks for the memory of the free ones.
+    pub fn prefetch(&self) {
+        self.list.as_deref().inspect(|list| crate::table::prefetch::prefetch(*list));
+    }
+
+    /// The one that is taken next, as a rule.
+    pub fn likely_next(&self) -> u32 {
+        self.list.as_ref().filter(|_| self.free > 0).and_then(|list| list.few.last().copied()).unwrap_or(self.bound)
+    }
+
+    /// Takes so many.
     pub fn take_many(&mut self, count: usize) -> Vec<u32> {
         let mut ids = Vec::with_capacity(count);
         ids.extend((0..count.min(self.free as usize)).map(|_| self.take()));

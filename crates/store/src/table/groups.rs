@@ -16,7 +16,7 @@ use super::{
 use crate::{
     array::{Array, reserve, shrink},
     buffer::Buffer,
-    id_table::{AHEAD, IdTable, NONE},
+    id_table::{AHEAD, Buckets, IdTable, NONE},
 };
 
 /// Marks the link of a head, and a [`Group`] that is a list. The other bits are the list's number.
@@ -232,6 +232,34 @@ impl Groups {
         list_mut(&mut self.pages, link).swap(0, place as usize);
         self.links.swap(head as usize, id as usize);
         self.heads.writer().replace(key.hash(Hasher::get(), &words), head, id);
+    }
+
+    pub(super) fn buckets(&self) -> Buckets<'_> {
+        self.heads.buckets()
+    }
+
+    /// Asks for the link of a row, which may be a new one, and for where the lists are.
+    pub(super) fn prefetch_parts(&self, id: RowId) {
+        prefetch_index(&*self.links, id as usize);
+        if self.lists > 0 {
+            prefetch_index(&self.pages, 0);
+        }
+    }
+
+    /// Asks for the list of a head, if it has one.
+    pub(super) fn prefetch_list(&self, head: RowId) {
+        self.list_of(head).inspect(|list| prefetch_index(std::slice::from_ref(*list), 0));
+    }
+
+    /// The same for both ends of its members.
+    pub(super) fn prefetch_members(&self, head: RowId) {
+        if let Some(list) = self.list_of(head).filter(|list| list.spilled()) {
+            [0, list.len()].into_iter().for_each(|at| prefetch_index(&list[..], at));
+        }
+    }
+
+    fn list_of(&self, head: RowId) -> Option<&List> {
+        self.links.get(head as usize).filter(|link| (HEAD..ALONE).contains(link)).map(|&link| self.list(link))
     }
 
     fn prefetch_lists(&self, heads: &[RowId]) {

@@ -16,6 +16,7 @@ mod groups;
 pub mod hash;
 mod index;
 mod interval;
+pub mod prefetch;
 mod record;
 mod search;
 mod soundness;
