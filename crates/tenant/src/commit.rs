@@ -158,7 +158,9 @@ impl Tenant {
         }
         if commit.routes.is_none() {
             let mut waiting = self.route(commit)?;
+            self.prefetch_queries(&waiting);
             self.put_in_order(&mut waiting);
+            commit.routes.iter().for_each(|routes| self.prefetch_code(&waiting, routes));
             if !self.shrunk.is_empty() {
                 waiting.retain(|slot| !self.shrunk.contains(slot));
                 waiting.extend(std::mem::take(&mut self.shrunk));

@@ -15,6 +15,7 @@ mod group;
 mod overload;
 mod parallel;
 mod precedence;
+mod prefetch;
 mod public;
 mod query;
 mod read;
@@ -241,6 +242,7 @@ impl Tenant {
             (0..first.width()).map(|column| kind(columns.get(column).values[0])).collect()
         });
         self.afford_indexes(view, table, lists);
+        self.views.tables()[table as usize].prefetch_parts();
         let (before, rows) = (self.context.symbols.bytes(), self.views.tables()[table as usize].present());
         self.load(table, lists);
         self.view_symbol_bytes += self.context.symbols.bytes() - before;

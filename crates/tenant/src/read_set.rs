@@ -13,6 +13,7 @@ use cutwater_engine::views::{PathId, READ_BYTES, ReadChange};
 use cutwater_store::{
     parallel::{Parallelism, parallel_map},
     reserve,
+    table::prefetch::prefetch,
 };
 use foldhash::HashMap;
 
@@ -91,6 +92,18 @@ impl ReadSet {
         if let Some(keys) = self.paths.get(path as usize) {
             hashes.iter().for_each(|&hash| keys.prefetch(hash));
         }
+    }
+
+    /// Asks for the lists from which any lookup starts.
+    pub fn prefetch_parts(&self) {
+        prefetch(&*self.paths);
+        prefetch(&*self.subscribers);
+        prefetch(&*self.subscriber_of);
+    }
+
+    /// The same for those of one query.
+    pub fn prefetch_subscribers(&self, slot: QuerySlot) {
+        self.subscriber_of.get(slot as usize).inspect(|own| prefetch(&own[..]));
     }
 
     /// Whether it is sure that no key is read along a path.

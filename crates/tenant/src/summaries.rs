@@ -14,6 +14,7 @@ use crate::{
 impl Tenant {
     /// Brings the summaries up to date, the oldest first. One that outgrows the budget fails the queries that read it.
     pub(crate) fn summarize(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
+        self.prefetch_summaries();
         let mut headroom = self.headroom(commit.basis, None).size;
         let needs = Vec::from_iter(self.views.store.summary_needs());
         let (store, Context { symbols, parallelism, .. }) = (&mut self.views.store, &self.context);

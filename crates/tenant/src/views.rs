@@ -16,8 +16,9 @@ use cutwater_store::{
     parallel::Parallelism,
     reserve,
     symbols::Symbols,
-    table::{IndexId, IntervalColumns, Table, codec, hash::extend_hash, words::Column},
+    table::{IndexId, IntervalColumns, Table, codec, hash::extend_hash, prefetch::prefetch, words::Column},
 };
+use prefetch_index::prefetch_index;
 
 use crate::{
     cache::{Interest, PublicCache, Update},
@@ -137,6 +138,16 @@ impl Views {
 
     pub fn paths(&self) -> impl Iterator<Item = (PathId, &AccessPath)> {
         (0..).zip(&self.paths).filter_map(|(id, path)| Some((id, path.as_ref()?)))
+    }
+
+    /// Asks for the lists that each commit goes through.
+    pub fn prefetch(&self) {
+        prefetch(&*self.numbers);
+        prefetch(&*self.read);
+        prefetch(&*self.store.summaries);
+        prefetch(&*self.paths);
+        self.store.tables.iter().for_each(|table| prefetch_index(std::slice::from_ref(table), 0));
+        self.caches.values().for_each(|cache| prefetch(&**cache));
     }
 
     /// The table of a view. If it is new, it has these columns.

@@ -30,10 +30,11 @@ use std::{
     time::Duration,
 };
 
-use cutwater_history::{History, Kept};
+use cutwater_history::{History, Kept, prefetch::likely_values};
 use cutwater_protocol::{Cut, QueryId};
 use cutwater_rows::Changes;
 use cutwater_runtime::{IS_CRAMPED, Instant, Io, deferral::Deferral};
+use cutwater_store::table::prefetch::prefetch;
 use cutwater_topology::{Catalog, Limits, ViewId};
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
@@ -313,6 +314,7 @@ impl Tenants {
         for _ in 0..self.round.min(STEPS_PER_POLL) {
             let id = self.run_queue.pop_front().expect("the round's tenants come first");
             self.round -= 1;
+            likely_values(&self.tenants, self.run_queue.front().copied().into_iter()).for_each(prefetch);
             self.step(id)?;
         }
         self.poll_trials(io);

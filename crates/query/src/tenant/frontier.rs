@@ -13,6 +13,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use cutwater_history::History;
 use cutwater_protocol::{Cut, Marks, QueryId};
 use cutwater_rows::Changes;
+use cutwater_store::table::prefetch::prefetch;
 use cutwater_tenant::Basis;
 
 use super::{
@@ -113,6 +114,9 @@ impl Tenant {
 
     fn begin_task(&mut self, backlog: &Backlog, history: &History, events: &mut Vec<TenantEvent>) -> Step {
         let Frontier { pending, limit, slowest } = self.catch_up(backlog);
+        if let (State::Idle(engine), true) = (&self.state, pending.is_some_and(|it| it <= limit)) {
+            prefetch(&**engine);
+        }
         let mut input = TaskInput { cut: self.cut, through: self.cut, ..TaskInput::default() };
         let mut output = TaskOutput::default();
         self.take_reads(true, history, &mut input, &mut output, events);

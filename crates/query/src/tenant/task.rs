@@ -267,6 +267,7 @@ impl Task {
 
     /// Returns false if a commit needed more than `fuel`, or the turn is over. Applies no further cut after `enough` work.
     fn run(&mut self, fuel: u64, enough: u64) -> io::Result<bool> {
+        self.engine.prefetch();
         let mut left = TURN_TEXTS * KNOWN_TEXTS;
         while let Some((query, text)) = self.input.texts.pop_front_if(|_| left >= KNOWN_TEXTS) {
             left -= KNOWN_TEXTS;
