@@ -364,6 +364,7 @@ impl QueryEvaluator {
                 self.open_wanted_views(io)?;
             }
             self.tenants.raise_floor(self.inputs.floor(), || self.watches.unsent());
+            self.tenants.gather(self.inputs.has_more(self.tenants.applied()));
         }
         Ok(self.tenants.poll(io, &mut self.deferral)?)
     }

@@ -7,6 +7,9 @@
 //! between rounds. An evaluator that is overloaded thus falls behind its streams, which its reports show, while a
 //! single busy tenant falls behind alone.
 //!
+//! Most of a small commit's time goes into fetching its tenant from memory, and the next commit finds that cached. So while the
+//! streams have a backlog, a round waits for some hundred of their cuts, and each task makes many commits in a row.
+//!
 //! Light tasks run inline on the role's thread. A long round sends its first ones to the worker pool, as far as that
 //! has room.
 //!
@@ -58,6 +61,8 @@ const STEPS_PER_POLL: usize = 128;
 /// How many diffs of the pool's tasks are published before it does, and how many of each task at least.
 const DIFFS_PER_POLL: usize = if IS_CRAMPED { 1 } else { 8192 };
 const MIN_DIFFS_PER_POLL: usize = if IS_CRAMPED { 1 } else { 256 };
+/// How many times in a row a round is put off while the streams have a backlog.
+const MOST_GATHERED: usize = 7;
 /// The views are in step while none is further than this behind the registry.
 const IN_STEP: Duration = Duration::from_millis(200);
 
@@ -85,6 +90,8 @@ pub(crate) struct Tenants {
     run_queue: VecDeque<TenantId>,
     /// How many of them belong to the present round.
     round: usize,
+    /// How often the next round has been put off for more of the streams.
+    gathered: usize,
     /// The tenants that wait for a stream to reach a cut.
     waiting: BTreeSet<(Upstream, Cut, TenantId)>,
     throttled: BTreeSet<TenantId>,
@@ -116,6 +123,7 @@ impl Tenants {
             next_id: 0,
             run_queue: VecDeque::new(),
             round: 0,
+            gathered: 0,
             waiting: BTreeSet::new(),
             throttled: BTreeSet::new(),
             registry_samples: (LagLimit::new(IN_STEP), Cut(0)),
@@ -275,6 +283,12 @@ impl Tenants {
         self.round == 0
     }
 
+    /// The streams have been ingested. If they have more at once, the next round may wait for that.
+    pub(crate) fn gather(&mut self, has_more: bool) {
+        let goes_on = has_more && self.gathered < MOST_GATHERED && !self.backlog.spool.should_spill();
+        self.gathered = if goes_on { self.gathered + 1 } else { 0 };
+    }
+
     /// Whether there are tenants to run, diffs to publish or events to dispatch.
     pub(crate) fn has_more(&self) -> bool {
         !self.run_queue.is_empty() || !self.events.is_empty() || self.pool.has_unpublished()
@@ -308,7 +322,7 @@ impl Tenants {
         for task in tasks {
             self.publish(task, share)?;
         }
-        if self.round == 0 {
+        if self.round == 0 && self.gathered == 0 {
             self.round = self.run_queue.len();
         }
         for _ in 0..self.round.min(STEPS_PER_POLL) {

@@ -103,7 +103,7 @@ impl<K: Copy + Hash + Eq> Spool<K> {
     }
 
     /// Whether more is in memory than should stay there.
-    fn should_spill(&self) -> bool {
+    pub(crate) fn should_spill(&self) -> bool {
         self.burst.is_exceeded(self.resident, &self.limits)
     }
 
