@@ -206,6 +206,11 @@ impl PublicCache {
         self.remove(doubtful)
     }
 
+    /// Whether most of its keys are sure to be no longer read.
+    pub fn has_many_keys(&self, reads: &ReadSet) -> bool {
+        self.fetched.len().max(self.reported.len()) > 2 * reads.len()
+    }
+
     /// Gives up the keys that are no longer read, once those are the majority. Only while no query runs.
     pub fn drop_unread_keys(&mut self, paths: Paths, reads: &ReadSet) {
         let is_unread = |&key: &u32| paths.iter().all(|&(path, _)| !reads.has(path, key));

@@ -63,7 +63,13 @@ impl Tenant {
     /// At least the memory of the texts that its own views lose in this step, if caches or queries may be left alone with them.
     pub(crate) fn deleted_text_bytes(&self) -> usize {
         let may_be_held = self.makes_texts || self.views.caches_texts();
-        let tables = self.views.own_tables().filter(|_| may_be_held);
+        let mut tables =
+            self.views.own_tables().take_while(|_| may_be_held).filter(|it| it.may_have_change(-1)).peekable();
+        // To measure them takes a cache miss for each, which a tenant with room for all its texts can spare.
+        let has_room = || self.need().size.bytes + self.view_symbol_bytes as i64 <= self.limit(None).size.bytes / 2;
+        if tables.peek().is_some() && has_room() {
+            return self.view_symbol_bytes;
+        }
         tables.map(|table| changed_text_bytes(table, -1, &self.context.symbols)).sum()
     }
 

@@ -279,7 +279,7 @@ impl Tenant {
         }
         self.reads.commit();
 
-        if query.derived.makes_symbols() {
+        if self.makes_texts && query.derived.makes_symbols() {
             let made = query.derived.store.tables.iter().map(|it| changed_text_bytes(it, 1, &self.context.symbols));
             self.views.doubt(made.sum());
         }

@@ -294,7 +294,7 @@ impl Views {
 
     /// Stages the changes of a cache up to a version of its view. Only between steps.
     pub fn advance(&mut self, view: usize, (version, update): (u64, Update), symbols: &mut Symbols) {
-        if let Some(table) = self.caches[&view].table {
+        if let Some(table) = self.caches[&view].table.filter(|_| !update.gained.is_empty()) {
             self.doubt(most_text_bytes(&self.store.tables[table as usize], &update.gained));
         }
         let cache = self.caches.get_mut(&view).expect("a shared view");
@@ -322,7 +322,9 @@ impl Views {
 
     /// Ends the interest in keys that are no longer read, once those are the majority. Only while no query runs.
     pub fn drop_unread_keys(&mut self, reads: &ReadSet) {
-        self.caches.iter_mut().for_each(|(&view, cache)| cache.drop_unread_keys(&paths_into(&self.paths, view), reads));
+        for (&view, cache) in self.caches.iter_mut().filter(|(_, cache)| cache.has_many_keys(reads)) {
+            cache.drop_unread_keys(&paths_into(&self.paths, view), reads);
+        }
     }
 
     pub fn take_interests(&mut self) -> Vec<Interest> {

@@ -230,11 +230,18 @@ impl Tenant {
 
     /// The last of the cuts up to `limit` that fit in one task.
     fn batch_end(&self, backlog: &Backlog, limit: Cut) -> Cut {
+        // No cut is divided, and as a rule there is only one.
+        if limit <= self.cut.next() && self.views.values().all(|it| it.pending.is_none_or(|cut| cut >= limit)) {
+            return limit;
+        }
         let end = |state: &ViewState| backlog.spool.cut_at_plain_size(state.queue, state.pending?, TASK_BYTES);
-        let public_end = |(&view, state): (_, &ViewState)| {
-            backlog.public_cut_at_size(view, state.read_from(self.cut)?.next(), TASK_BYTES)
-        };
-        self.views.values().filter_map(end).chain(self.views.iter().filter_map(public_end)).fold(limit, Cut::min)
+        let public_end =
+            |&view| backlog.public_cut_at_size(view, self.views.get(&view)?.read_from(self.cut)?.next(), TASK_BYTES);
+        self.views
+            .values()
+            .filter_map(end)
+            .chain(backlog.public_views.keys().filter_map(public_end))
+            .fold(limit, Cut::min)
     }
 
     /// Gives a task the large views that have reached the next cut, to stage ahead. Returns whether there are any.
