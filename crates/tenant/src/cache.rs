@@ -76,6 +76,12 @@ pub(crate) struct Update {
     pub lost: Vec<SharedRow>,
 }
 
+impl Update {
+    pub fn is_empty(&self) -> bool {
+        self.gained.is_empty() && self.lost.is_empty()
+    }
+}
+
 impl PublicCache {
     pub fn new(view: PublicView) -> PublicCache {
         let (held, indexes, reported, fetched, dropped) = Default::default();
@@ -105,6 +111,14 @@ impl PublicCache {
     /// The version that it comes to if it is to advance up to one.
     pub fn reachable(&self, version: u64) -> u64 {
         version.min(self.view.latest()).max(self.version)
+    }
+
+    /// The same with its size, if that is a later one at which no index has to be built or paid for.
+    pub fn passable(&self, version: u64) -> Option<(u64, usize)> {
+        let is_free = version > self.version && self.index_bytes() == 0;
+        is_free
+            .then(|| self.view.indexed_version(version, &self.indexes))?
+            .filter(|&(version, _)| version > self.version)
     }
 
     /// The view's index on some columns. The work of building it is charged either way, as who asks first differs from

@@ -42,6 +42,26 @@ impl Tenant {
         }
     }
 
+    /// Says that no version of a public view up to this one changes a key of its [interests](Tenant::take_interests), which have all
+    /// been taken. So [`Tenant::advance_public`] need not look at those.
+    pub fn pass_public(&mut self, version: u64) {
+        self.assert_finished();
+        self.views.pass(version, &self.reads);
+    }
+
+    /// Whether a commit would do nothing, as nothing has been staged that its queries could see or its budget count.
+    pub fn has_nothing_staged(&self) -> bool {
+        let are_same = self.added.is_empty() && self.removed.is_empty() && self.shrunk.is_empty();
+        are_same
+            && !(self.has_lost_queries || self.has_restarted)
+            && self.views.tables().iter().all(|table| table.touched().is_empty())
+    }
+
+    /// Whether the size of a public view counts against its budget.
+    pub fn has_charged_caches(&self) -> bool {
+        self.views.charged_caches().next().is_some()
+    }
+
     /// The public views for whose indexes it is charged, each with a number of rows up to which it is sure to fit its budget. A
     /// version with more needs a commit, whichever keys it changes.
     pub fn affordable_sizes(&self) -> Vec<(usize, usize)> {

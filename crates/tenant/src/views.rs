@@ -178,9 +178,22 @@ impl Views {
     pub fn behind(&self, version: u64) -> Vec<usize> {
         self.caches
             .iter()
-            .filter(|(_, cache)| cache.reachable(version) > cache.version)
+            .filter(|(_, cache)| version > cache.version && cache.reachable(version) > cache.version)
             .map(|(&view, _)| view)
             .collect()
+    }
+
+    /// Takes each cache up to a version that changes none of its keys, where that needs nothing else.
+    pub fn pass(&mut self, version: u64, reads: &ReadSet) {
+        for (&view, cache) in &mut self.caches {
+            let Some((version, size)) = cache.passable(version) else { continue };
+            debug_assert!(
+                !cache.view.is_readable(version)
+                    || cache.update_to(version, &paths_into(&self.paths, view), reads, self.budget).is_empty(),
+                "a version was passed over that changes a key which is read"
+            );
+            (cache.version, cache.size) = (version, size);
+        }
     }
 
     /// The cache of a public view, and the paths into it.

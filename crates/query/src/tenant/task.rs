@@ -3,8 +3,8 @@
 //! Most tasks take microseconds, and run inline on the role's thread. One that is known to be heavy, or that runs out
 //! of fuel, moves to the worker pool, so that no tenant waits for another. It changes only its own tenant's state.
 //!
-//! A task compiles new queries, then serves reads at the tenant's cut, then applies cuts. Each cut is one commit, so
-//! the diffs are the same however the cuts are batched into tasks.
+//! A task compiles new queries, then serves reads at the tenant's cut, then applies cuts. Each cut that changes anything
+//! for the tenant is one commit, and no other is. So the diffs are the same however the cuts are batched into tasks.
 //!
 //! One commit can run thousands of queries, each with the whole quota of work. So a task in the pool *pauses* between two
 //! of them after each turn. That gives its thread to others, and lets it hear of deletions and read answers to be saved.
@@ -112,6 +112,8 @@ pub(crate) struct TaskInput {
     pub(crate) replays: Vec<(Pin, SpoolReader)>,
     /// The cuts that change any of those, each with the size of its changes.
     pub(crate) public_cuts: BTreeMap<Cut, usize>,
+    /// Up to this cut, those change nothing that the tenant reads.
+    pub(crate) unconcerned_through: Cut,
     pub(crate) changes: Vec<(ViewId, SpoolReader)>,
     /// In the order of their cuts.
     pub(crate) starts: VecDeque<QueryStart>,
@@ -413,13 +415,24 @@ impl Task {
         Arc::new(rows_of_sign(&net, Sign::Insert))
     }
 
+    /// Whether it needs no commit for a change of a public view that it does not read. It does if it is charged for the view's size, or is a
+    /// fork, whose tenant may be. And the engine may still hold rows for a query that is no longer among the view's readers.
+    fn may_pass_over_cuts(&self) -> bool {
+        let is_plain = matches!(self.input.mode, Mode::Advance) && self.input.removed.is_empty();
+        is_plain && !self.tenant.is_fork() && !self.engine.has_charged_caches()
+    }
+
     /// The next cut that has anything for the engine.
     fn next_cut(&mut self) -> io::Result<Option<Cut>> {
+        if !self.may_pass_over_cuts() {
+            self.input.unconcerned_through = Cut(0);
+        }
         let input = &mut self.input;
         if let Some(cut) = input.first_commit.take() {
             return Ok(Some(if input.mode.is_one_commit() { input.through } else { cut }));
         }
-        let mut next = if input.removed.is_empty() { input.public_cuts.keys().next().copied() } else { Some(Cut(0)) };
+        let public = input.public_cuts.range(input.unconcerned_through.next()..).next().map(|(&cut, _)| cut);
+        let mut next = if input.removed.is_empty() { public } else { Some(Cut(0)) };
         for (_, changes) in &mut input.changes {
             next = earliest(next, changes.peek()?);
         }
@@ -436,7 +449,18 @@ impl Task {
             self.reprieve.stage(&mut self.engine, &mut self.output.failures);
             return Ok(self.staged);
         }
-        let Some(cut) = self.next_cut()? else { return Ok(None) };
+        while let Some(cut) = self.next_cut()? {
+            let may_pass = self.may_pass_over_cuts();
+            self.stage_cut(cut)?;
+            if !(may_pass && self.output.judged.is_empty() && self.engine.has_nothing_staged()) {
+                break;
+            }
+            self.staged = None;
+        }
+        Ok(self.staged)
+    }
+
+    fn stage_cut(&mut self, cut: Cut) -> io::Result<()> {
         self.starting.clear();
         let Task { engine, input, .. } = self;
         let skip = if let Mode::Skip(basis, _) = input.mode { Some(basis) } else { None };
@@ -451,6 +475,7 @@ impl Task {
         }
         input.public_cuts.extract_if(..=cut, |_, _| true).for_each(drop);
         input.pin_public_views(cut)?;
+        engine.pass_public(cut.min(input.unconcerned_through).0);
         engine.advance_public(cut.0);
         self.stage_rows(cut)?;
         self.staged = Some(cut);
@@ -464,7 +489,7 @@ impl Task {
         if let Some(switch) = input.mode.switch_mut() {
             switch.stage(engine, &mut output.failures);
         }
-        Ok(self.staged)
+        Ok(())
     }
 
     /// Stages the changes of the tenant's own views up to a cut.
@@ -512,6 +537,9 @@ impl Task {
                 .extend(switch.judged.iter().map(|&id| Leaving::new(id, cut, switch.suspended[&id].clone())));
         }
         self.output.views_with_new_keys.extend(self.interests.update(self.tenant, self.engine.take_interests()));
+        if !self.output.views_with_new_keys.is_empty() {
+            self.input.unconcerned_through = self.input.unconcerned_through.min(cut);
+        }
         (self.output.reached, self.output.committed, self.staged) = (cut, cut, None);
     }
 

@@ -59,6 +59,36 @@ fn a_lagging_view_holds_back_the_tenants_that_read_it_and_no_other() {
 }
 
 #[test]
+fn a_tenant_that_catches_up_has_each_change_of_a_public_view_from_the_cut_at_which_it_reads_that() {
+    let mut harness = Harness::new(3);
+    let query = harness.register("ann", "links(_, key), notes(key, x), !tags(_, x)");
+    let watch = harness.write(LINKS, "+ann:old").cut().watch("ann", &[query], Start::After(Cut(2)));
+    harness.settle().hold(TAGS).write(NOTES, "+new:a +other:a").cut();
+    harness.write(LINKS, "+ann:new").cut();
+    // When these come, nobody is known to read their keys.
+    harness.write(NOTES, "+new:b").cut().write(NOTES, "+other:b").cut().write(NOTES, "-new:a").cut().settle();
+    harness.release(TAGS).expect(watch, &["accepted", "diff 4 +0:a", "diff 5 +0:b", "diff 7 -0:a"]);
+
+    harness.hold(TAGS).write(NOTES, "-other:a").cut().write(NOTES, "+old:c").cut().write(NOTES, "-other:b").cut();
+    harness.write(LINKS, "-ann:new").write(NOTES, "+other:d").cut().settle();
+    harness.release(TAGS).expect(watch, &["diff 9 +0:c", "diff 11 -0:b"]);
+}
+
+#[test]
+fn a_backlog_that_takes_many_rounds_to_ingest_has_a_diff_for_each_cut() {
+    let mut harness = Harness::new(3);
+    let query = harness.register("ann", "links(_, x)");
+    let watch = harness.cut().watch("ann", &[query], Start::After(Cut(2)));
+    harness.expect(watch, &["accepted"]);
+    harness.hold(Publisher::Registry);
+    let diffs = Vec::from_iter((3..700).map(|cut| {
+        harness.write(LINKS, &format!("+ann:{cut}")).cut();
+        format!("diff {cut} +0:{cut}")
+    }));
+    assert_eq!(harness.settle().release(Publisher::Registry).settle().lines(watch), diffs);
+}
+
+#[test]
 fn rows_that_are_staged_ahead_show_in_no_answer_before_their_cut() {
     let mut harness = Harness::with_large_cuts(3);
     let [kept, deleted] = ["links(_, x), !tags(_, x)", "links(_, x)"].map(|body| harness.register("ann", body));

@@ -95,6 +95,10 @@ impl PublicView {
         self.write().records.shrink();
     }
 
+    pub(crate) fn is_readable(&self, version: u64) -> bool {
+        self.readable().contains(version)
+    }
+
     /// Pins the last readable version up to one that is needed.
     pub fn pin(&self, needed: u64) -> Pin {
         let mut readable = self.readable();

@@ -80,6 +80,14 @@ impl PublicView {
         versions.indexes.iter().all(|(columns, index)| is_unused(columns) || is_complete(index))
     }
 
+    /// The latest version up to one, with its size, if these indexes have its rows.
+    pub(crate) fn indexed_version(&self, version: u64, indexes: &[Columns]) -> Option<(u64, usize)> {
+        let versions = self.read();
+        let version = version.min(versions.latest);
+        let is_complete = |columns: &Columns| versions.indexes[columns].complete_through >= Some(version);
+        indexes.iter().all(is_complete).then(|| (version, versions.size(version)))
+    }
+
     /// The rows of a version whose keys have these hashes, a turn's worth at a time.
     pub(crate) fn find(&self, version: u64, columns: &Columns, hashes: &[u32]) -> impl Iterator<Item = Vec<SharedRow>> {
         let (mut hashes, mut from) = (hashes, 0);
