@@ -242,8 +242,7 @@ impl Tenants {
             let before = total.seconds[1][0];
             let (outcomes, interests) = timed(&format!("{mark}?"), &mut total.seconds[1], || {
                 tenant.prefetch();
-                tenant.pass_public(cut - u64::from(concerns_all || concerned.contains(name)));
-                tenant.advance_public(cut);
+                tenant.advance_public_after(cut - u64::from(concerns_all || concerned.contains(name)), cut);
                 own.iter().for_each(|(view, list)| tenant.change(*view, list));
                 (tenant.commit(u64::MAX).unwrap(), tenant.take_interests())
             });

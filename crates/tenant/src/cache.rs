@@ -113,12 +113,16 @@ impl PublicCache {
         version.min(self.view.latest()).max(self.version)
     }
 
-    /// The same with its size, if that is a later one at which no index has to be built or paid for.
+    /// The same with its size, if that is a later one for which no index has to be built.
     pub fn passable(&self, version: u64) -> Option<(u64, usize)> {
-        let is_free = version > self.version && self.index_bytes() == 0;
-        is_free
-            .then(|| self.view.indexed_version(version, &self.indexes))?
-            .filter(|&(version, _)| version > self.version)
+        self.view.indexed_version(version, &self.indexes).filter(|&(version, _)| version > self.version)
+    }
+
+    /// Whether a version may have changed a key that is read. It is assumed of one that is large, or has been merged with others.
+    pub fn may_read_changes_of(&self, version: u64) -> bool {
+        let is_read = |key| self.reported.contains(&key) || self.fetched.contains(&key);
+        self.has_indexes()
+            && self.view.may_change(version, |row| self.indexes.iter().any(|columns| is_read(hash_key(row, columns))))
     }
 
     /// The view's index on some columns. The work of building it is charged either way, as who asks first differs from

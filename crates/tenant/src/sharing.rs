@@ -26,10 +26,18 @@ impl Tenant {
     /// Stages the changes of the public views up to a version, or to the latest if that is earlier. This takes time in
     /// proportion to those changes or to the tenant's size, whichever is less, and its work is not metered.
     pub fn advance_public(&mut self, version: u64) {
+        self.advance_public_after(0, version);
+    }
+
+    /// The same, if no version up to the one that is `passed` has changed a key of its [interests](Tenant::take_interests). Those take no time.
+    pub fn advance_public_after(&mut self, passed: u64, version: u64) {
         self.assert_finished();
         let behind = self.views.behind(version);
         self.afford_public_indexes(&behind, version);
         for view in behind {
+            if self.views.pass(view, passed, &self.reads) && passed == version {
+                continue;
+            }
             self.views.budget = self.ceiling(self.rebuilding).size.bytes as usize;
             let update = loop {
                 match self.afford(view, version).or_else(|_| self.swept().afford(view, version)) {
@@ -42,24 +50,14 @@ impl Tenant {
         }
     }
 
-    /// Says that no version of a public view up to this one changes a key of its [interests](Tenant::take_interests), which have all
-    /// been taken. So [`Tenant::advance_public`] need not look at those.
-    pub fn pass_public(&mut self, version: u64) {
-        self.assert_finished();
-        self.views.pass(version, &self.reads);
+    /// Whether a version of the public views may have changed a key that it reads now.
+    pub fn may_read_changes_of(&self, version: u64) -> bool {
+        self.views.caches().any(|cache| cache.may_read_changes_of(version))
     }
 
-    /// Whether a commit would do nothing, as nothing has been staged that its queries could see or its budget count.
-    pub fn has_nothing_staged(&self) -> bool {
-        let are_same = self.added.is_empty() && self.removed.is_empty() && self.shrunk.is_empty();
-        are_same
-            && !(self.has_lost_queries || self.has_restarted)
-            && self.views.tables().iter().all(|table| table.touched().is_empty())
-    }
-
-    /// Whether the size of a public view counts against its budget.
-    pub fn has_charged_caches(&self) -> bool {
-        self.views.charged_caches().next().is_some()
+    /// Whether they have [affordable sizes](Tenant::affordable_sizes) at a version.
+    pub fn affords_public(&self, version: u64) -> bool {
+        self.affordable_sizes().into_iter().all(|(view, size)| self.views.public_view(view).size(version) <= size)
     }
 
     /// The public views for whose indexes it is charged, each with a number of rows up to which it is sure to fit its budget. A

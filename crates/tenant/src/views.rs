@@ -178,22 +178,26 @@ impl Views {
     pub fn behind(&self, version: u64) -> Vec<usize> {
         self.caches
             .iter()
-            .filter(|(_, cache)| version > cache.version && cache.reachable(version) > cache.version)
+            .filter(|(_, cache)| cache.reachable(version) > cache.version)
             .map(|(&view, _)| view)
             .collect()
     }
 
-    /// Takes each cache up to a version that changes none of its keys, where that needs nothing else.
-    pub fn pass(&mut self, version: u64, reads: &ReadSet) {
-        for (&view, cache) in &mut self.caches {
-            let Some((version, size)) = cache.passable(version) else { continue };
-            debug_assert!(
-                !cache.view.is_readable(version)
-                    || cache.update_to(version, &paths_into(&self.paths, view), reads, self.budget).is_empty(),
-                "a version was passed over that changes a key which is read"
-            );
-            (cache.version, cache.size) = (version, size);
-        }
+    /// Takes a cache up to a version that changes none of its keys, unless an index has to be built for that. Returns whether it has.
+    pub fn pass(&mut self, view: usize, version: u64, reads: &ReadSet) -> bool {
+        let cache = self.caches.get_mut(&view).expect("a shared view");
+        let Some((version, size)) = cache.passable(version) else { return false };
+        debug_assert!(
+            !cache.view.is_readable(version)
+                || cache.update_to(version, &paths_into(&self.paths, view), reads, self.budget).is_empty(),
+            "a version was passed over that changes a key which is read"
+        );
+        (cache.version, cache.size) = (version, size);
+        true
+    }
+
+    pub fn caches(&self) -> impl Iterator<Item = &PublicCache> {
+        self.caches.values().map(|cache| &**cache)
     }
 
     /// The cache of a public view, and the paths into it.

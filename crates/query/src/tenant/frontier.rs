@@ -283,7 +283,7 @@ impl Tenant {
             query,
             compiled: compiled.clone(),
         }));
-        input.unconcerned_through = self.public_cuts.map_or(input.through, |(first, _)| first.previous());
+        input.unconcerned_through = Some(self.public_cuts.map_or(input.through, |(first, _)| first.previous()));
         for (&view, state) in &mut self.views {
             state.taken = backlog.upper(view).map(|upper| upper.min(input.through));
             if let Some(public) = backlog.public_views.get(&view) {

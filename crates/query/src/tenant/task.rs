@@ -4,7 +4,7 @@
 //! of fuel, moves to the worker pool, so that no tenant waits for another. It changes only its own tenant's state.
 //!
 //! A task compiles new queries, then serves reads at the tenant's cut, then applies cuts. Each cut that changes anything
-//! for the tenant is one commit, and no other is. So the diffs are the same however the cuts are batched into tasks.
+//! for the tenant is one commit. So the diffs are the same however the cuts are batched into tasks.
 //!
 //! One commit can run thousands of queries, each with the whole quota of work. So a task in the pool *pauses* between two
 //! of them after each turn. That gives its thread to others, and lets it hear of deletions and read answers to be saved.
@@ -112,8 +112,8 @@ pub(crate) struct TaskInput {
     pub(crate) replays: Vec<(Pin, SpoolReader)>,
     /// The cuts that change any of those, each with the size of its changes.
     pub(crate) public_cuts: BTreeMap<Cut, usize>,
-    /// Up to this cut, those change nothing that the tenant reads.
-    pub(crate) unconcerned_through: Cut,
+    /// Up to this cut, those are known to change no key that the tenant reads. With none, each takes a commit.
+    pub(crate) unconcerned_through: Option<Cut>,
     pub(crate) changes: Vec<(ViewId, SpoolReader)>,
     /// In the order of their cuts.
     pub(crate) starts: VecDeque<QueryStart>,
@@ -415,28 +415,39 @@ impl Task {
         Arc::new(rows_of_sign(&net, Sign::Insert))
     }
 
-    /// Whether it needs no commit for a change of a public view that it does not read. It does if it is charged for the view's size, or is a
-    /// fork, whose tenant may be. And the engine may still hold rows for a query that is no longer among the view's readers.
-    fn may_pass_over_cuts(&self) -> bool {
-        let is_plain = matches!(self.input.mode, Mode::Advance) && self.input.removed.is_empty();
-        is_plain && !self.tenant.is_fork() && !self.engine.has_charged_caches()
+    /// Whether it is known which cuts since the engine's last commit have changed what it reads of public views.
+    ///
+    /// It is not if the engine may hold rows for a query that is no longer among a view's readers. And a fork commits at each change.
+    fn knows_its_concerns(&self) -> bool {
+        let TaskInput { mode, removed, cut, unconcerned_through, .. } = &self.input;
+        matches!(mode, Mode::Advance)
+            && removed.is_empty()
+            && unconcerned_through >= &Some(*cut)
+            && !self.tenant.is_fork()
     }
 
     /// The next cut that has anything for the engine.
     fn next_cut(&mut self) -> io::Result<Option<Cut>> {
-        if !self.may_pass_over_cuts() {
-            self.input.unconcerned_through = Cut(0);
-        }
-        let input = &mut self.input;
+        let knows_its_concerns = self.knows_its_concerns();
+        let Task { engine, input, .. } = self;
+        input.unconcerned_through.take_if(|_| !knows_its_concerns);
         if let Some(cut) = input.first_commit.take() {
             return Ok(Some(if input.mode.is_one_commit() { input.through } else { cut }));
         }
-        let public = input.public_cuts.range(input.unconcerned_through.next()..).next().map(|(&cut, _)| cut);
-        let mut next = if input.removed.is_empty() { public } else { Some(Cut(0)) };
+        let mut next = (!input.removed.is_empty()).then_some(Cut(0));
         for (_, changes) in &mut input.changes {
             next = earliest(next, changes.peek()?);
         }
         next = earliest(next, input.starts.front().map(|start| start.cut));
+        // A commit may change which keys are read, so no cut beyond the next is passed over.
+        while let Some(known) = input.unconcerned_through
+            && let Some(public) = input.public_cuts.first_entry().filter(|it| next.is_none_or(|next| *it.key() <= next))
+            && engine.affords_public(public.key().0)
+            && (*public.key() <= known || !engine.may_read_changes_of(public.key().0))
+        {
+            public.remove();
+        }
+        next = earliest(next, input.public_cuts.keys().next().copied());
         // Rows up to the tenant's cut belong to views that no query reads yet, so one commit applies them all.
         let first = if input.mode.is_one_commit() { input.through } else { input.cut.min(input.through) };
         next = next.or((input.mode.switch().is_some() && self.output.reached < input.through).then_some(first));
@@ -449,18 +460,7 @@ impl Task {
             self.reprieve.stage(&mut self.engine, &mut self.output.failures);
             return Ok(self.staged);
         }
-        while let Some(cut) = self.next_cut()? {
-            let may_pass = self.may_pass_over_cuts();
-            self.stage_cut(cut)?;
-            if !(may_pass && self.output.judged.is_empty() && self.engine.has_nothing_staged()) {
-                break;
-            }
-            self.staged = None;
-        }
-        Ok(self.staged)
-    }
-
-    fn stage_cut(&mut self, cut: Cut) -> io::Result<()> {
+        let Some(cut) = self.next_cut()? else { return Ok(None) };
         self.starting.clear();
         let Task { engine, input, .. } = self;
         let skip = if let Mode::Skip(basis, _) = input.mode { Some(basis) } else { None };
@@ -473,10 +473,10 @@ impl Task {
         for (view, rows) in input.public_views.drain(..) {
             engine.share(view.0, &rows);
         }
-        input.public_cuts.extract_if(..=cut, |_, _| true).for_each(drop);
+        let concerning = input.public_cuts.extract_if(..=cut, |_, _| true).map(|(cut, _)| cut).min();
+        let passed = input.unconcerned_through.map_or(Cut(0), |_| concerning.map_or(cut, Cut::previous));
         input.pin_public_views(cut)?;
-        engine.pass_public(cut.min(input.unconcerned_through).0);
-        engine.advance_public(cut.0);
+        engine.advance_public_after(passed.0, cut.0);
         self.stage_rows(cut)?;
         self.staged = Some(cut);
         self.take_failures();
@@ -489,7 +489,7 @@ impl Task {
         if let Some(switch) = input.mode.switch_mut() {
             switch.stage(engine, &mut output.failures);
         }
-        Ok(())
+        Ok(self.staged)
     }
 
     /// Stages the changes of the tenant's own views up to a cut.
@@ -538,7 +538,7 @@ impl Task {
         }
         self.output.views_with_new_keys.extend(self.interests.update(self.tenant, self.engine.take_interests()));
         if !self.output.views_with_new_keys.is_empty() {
-            self.input.unconcerned_through = self.input.unconcerned_through.min(cut);
+            self.input.unconcerned_through = self.input.unconcerned_through.min(Some(cut));
         }
         (self.output.reached, self.output.committed, self.staged) = (cut, cut, None);
     }

@@ -159,6 +159,18 @@ impl PublicView {
         is_listed.then(|| records.map(|record| (record.row.clone(), record.is_in(to))).collect())
     }
 
+    /// Whether a version may have inserted or deleted a row that is wanted. It looks at no more than a turn's worth.
+    pub(crate) fn may_change(&self, version: u64, is_wanted: impl Fn(&[u8]) -> bool) -> bool {
+        let (versions, mut turn) = (self.read(), Turn::default());
+        let is_listed = [version.saturating_sub(1), version].into_iter().all(|version| self.is_readable(version));
+        let mut rows = versions.changed.get(&version).into_iter().flatten().map(|&id| &versions.records[id].row);
+        !is_listed
+            || rows.any(|row| {
+                turn.count(row, 0);
+                turn.is_over() || is_wanted(row)
+            })
+    }
+
     fn read(&self) -> RwLockReadGuard<'_, Versions> {
         self.0.versions.try_read().unwrap_or_else(|_| {
             let _turnstile = self.0.turnstile.lock();
