@@ -185,7 +185,9 @@ impl Tenants {
     /// The cut that each of a tenant's queries has reached, unless they may differ: for a fork, or for a view's gap.
     pub(crate) fn cut_of_all_queries(&mut self, id: TenantId) -> Option<Cut> {
         let tenant = self.tenants.get_mut(&id)?;
-        tenant.catch_up(&self.backlog);
+        if tenant.halted_at != Some(tenant.cut) {
+            tenant.catch_up(&self.backlog);
+        }
         let has_gaps = tenant.has_gaps() && !self.backlog.gaps.is_empty();
         (!has_gaps && !self.forks.all.contains_key(&id.fork())).then_some(tenant.cut)
     }

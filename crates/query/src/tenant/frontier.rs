@@ -94,6 +94,7 @@ impl Tenant {
         let pending = self.views.values().map(|state| state.pending).chain(own).flatten().min();
         let (limit, slowest) = self.limit(backlog);
         self.cut = self.cut.max(pending.map_or(limit, |pending| pending.previous().min(limit)));
+        self.halted_at = (pending == Some(self.cut.next())).then_some(self.cut);
         Frontier { pending, limit, slowest }
     }
 

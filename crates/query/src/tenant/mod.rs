@@ -89,6 +89,8 @@ pub(crate) struct Tenant {
     pub(crate) history_bound: usize,
     /// The answers are those at this cut, and the history is complete up to it.
     pub(crate) cut: Cut,
+    /// The last cut beyond which it has been found to need a task. While it is still there, it has nothing to catch up with.
+    pub(crate) halted_at: Option<Cut>,
     /// The next cut, if some of its rows have been staged in the engine ahead of the others, and their size.
     staged_ahead: Option<Cut>,
     staged_bytes: usize,
@@ -188,6 +190,7 @@ impl Tenant {
             counted: Counts::default(),
             history_bound: usize::MAX,
             cut: Cut(0),
+            halted_at: None,
             staged_ahead: None,
             staged_bytes: 0,
             skip: Skip::default(),
