@@ -410,6 +410,10 @@ impl WatchState {
             }
             _ => return false,
         };
+        // The span is to be tried again in vain if the registry has forgotten one of its members, of which it gives no notice.
+        if matches!(ending, EndReason::Deleted(_)) && pause == RETRY && !self.reader().is_looking_up {
+            self.look_up(context);
+        }
         if let (&(EndReason::Reached(reached) | EndReason::CutShort(reached)), Some(cut)) = (ending, self.after()) {
             self.pass(cut.max(reached));
             self.open(context.shared);
