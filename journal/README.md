@@ -314,6 +314,15 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Faults as values](faults-as-values.md)
 - [A tally that spills](a-tally-that-spills.md)
 - [Testing the fixes](testing-the-fixes.md)
+- [Where the time goes on twelve hosts](twelve-hosts.md)
+- [Placing for storms](placing-for-storms.md)
+- [The streams between two processes share one connection](trunks.md)
+- [Windows are lent to those that read](lending-windows.md)
+- [Cold tenants](cold-tenants.md)
+- [Storms on four cores](storms-on-four-cores.md)
+- [A linear roll call](a-linear-roll-call.md)
+- [Coming back to the logs](coming-back-to-the-logs.md)
+- [Outlasting a loss of power](outlasting-a-loss-of-power.md)
 
 ## Bugs
 

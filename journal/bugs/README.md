@@ -546,8 +546,16 @@ Each entry says how the bug showed, who found it, what caused it, how it was fix
 - [Bug 1043: slow reads filled the disk](bug-1043-slow-reads-filled-the-disk.md)
 - [Bug 1044: preparing a query was not metered](bug-1044-preparing-a-query-was-not-metered.md)
 - [Bug 1045: an audit held its whole input](bug-1045-an-audit-held-its-whole-input.md)
+- [Bug 1049: a document was parsed again for each row that joined it](bug-1049-a-document-was-parsed-for-each-row.md)
+- [Bug 1050: an array's elements were paired with every row of the tenant](bug-1050-elements-were-paired-with-every-row.md)
 - [Bug 1052: a read with a long key escaped its work](bug-1052-a-read-escaped-its-work.md)
 - [Bug 1054: the rows of a removed relation counted against `facts` for ever](bug-1054-dropped-rows-count-against-facts.md)
+- [Bug 1055: log servers ran out of open files](bug-1055-log-servers-ran-out-of-open-files.md)
+- [Bug 1056: a hundred views of sixty sources never served](bug-1056-a-hundred-views-of-sixty-sources-never-served.md)
+- [Bug 1057: a cut cost an evaluator the square of the views](bug-1057-a-cut-cost-the-square-of-the-views.md)
+- [Bug 1058: a cold start took no cut while producers wrote](bug-1058-a-cold-start-took-no-cut-while-producers-wrote.md)
+- [Bug 1059: a restart was quadratic in the sources](bug-1059-a-restart-was-quadratic-in-the-sources.md)
+- [Bug 1060: a new log stalled all diffs of its servers](bug-1060-a-new-log-stalled-all-diffs-of-its-servers.md)
 - [Bug 1064: a log server kept a mark of damage from before it had logs](bug-1064-stale-mark-of-damage.md)
 - [Bug 1069: a slow link passed for damage](bug-1069-a-slow-link-passed-for-damage.md)
 - [Bug 1070: a restore from afar lost every race for the next record](bug-1070-a-far-restore-lost-every-race.md)
@@ -569,6 +577,8 @@ Each entry says how the bug showed, who found it, what caused it, how it was fix
 - [Bug 1087: with a shared `tls.Config`, Go's client got nothing through a proxy with HTTP/2](bug-1087-go-shared-tls-config.md)
 - [Bug 1088: behind the manual's load balancer, a long preview always got `504`](bug-1088-load-balancer-cuts-off-a-preview.md)
 - [Bug 1089: on examples/aws, `why --absent` cut off the real cause](bug-1089-the-real-cause-was-cut-off.md)
+- [Bug 1091: a tenant's ninth stream had a small window for good](bug-1091-the-ninth-stream-had-a-small-window.md)
+- [Bug 1092: each copy kept every program's plan](bug-1092-each-copy-kept-every-plan.md)
 - [Bug 1093: a standby that followed the Go README repeated a diff](bug-1093-go-recipe-repeats-a-diff.md)
 - [Bug 1100: two saved answers at one cut stopped a reader for good](bug-1100-two-saved-answers-at-one-cut.md)
 - [Bug 1101: the late release of a merged diff ended a replay](bug-1101-a-late-release-ended-a-replay.md)
@@ -640,3 +650,6 @@ Each entry says how the bug showed, who found it, what caused it, how it was fix
 - [Bug 1230: questions that run side by side abort an examiner (open)](bug-1230-questions-side-by-side-abort-an-examiner.md)
 - [Bug 1231: the cursor of a replaced notice released everything before it](bug-1231-the-cursor-of-a-replaced-notice-released-everything.md)
 - [Bug 1232: a partial replay took another reader's merged diff](bug-1232-a-partial-replay-took-another-readers-merged-diff.md)
+- [Bug 1255: an image was renewed only after it had been lost](bug-1255-an-image-was-renewed-after-it-was-lost.md)
+- [Bug 1260: a reader asked for a forgotten query for good](bug-1260-a-reader-asked-for-a-forgotten-query-for-good.md)
+- [Bug 1270: a test read the diff that it waited to lose](bug-1270-a-test-read-the-diff-that-it-waited-to-lose.md)
