@@ -15,7 +15,7 @@ Only the last was built.
 | **slow start, from an allowance in bytes** | A window grows by what its client has taken, while that has emptied at least half of it. |
 
 - **The allowance** is a sixteenth of the tenant's `memory`, taken from the part for small windows, so the bound is what it was. No tenant's loans depend on another's.
-- **A client that never reads still takes a few hundred kilobytes,** into its sockets. A thousand of those would use the allowance up. So a watch may borrow only while the allowance is used to a smaller part than it has taken of 1 MiB.
+- **A client that never reads still takes a few hundred kilobytes,** into its sockets. A thousand of those would use the allowance up. At first they could borrow as much, and the test of 200 stopped readers saw its gateway grow by 64 MiB, which is its limit. So nothing is lent before six windows have been taken, and then a watch may borrow only while the allowance is used to a smaller part than it has taken of 1 MiB.
   Clients that read over 1 MiB at full speed and then stall can use it up: 68 of them, with the default quota. The tenant's other streams then have the windows that they had before.
 - **A recall is not confirmed.** The loan counts for another half second, and after that for as long as the gateway holds pieces beyond the watch's own window. An evaluator that sends more and hears of the recall later than that overdraws the allowance by that loan, once.
 - It is in the role and not in the HTTP threads. There a piece that waits in the fair queue counts as unread, and every simulated client borrows.
@@ -31,4 +31,4 @@ Three hosts on four cores, whose packets one Python process delays; builds with 
 | 15 ms | the same, after 200 that have that diff too and are never read | 6.77; 6.26; 6.13 | 0.90; 0.55; 0.57 | 100 → 120 |
 | 15 ms | eight idle, and 1,000 with 480 kB each | 3.17; 2.75; 2.90 | 2.83; 2.72; 2.79 | 125 → 104 |
 
-The first row's code is the same in both, so it shows the noise. In the last, the small windows together already fill the link. One stream each of thousands of tenants has a large window from the start, as before.
+These runs were before the rule of six windows, which adds about four round trips. The first row's code is the same in both, so it shows the noise. In the last, the small windows together already fill the link. One stream each of thousands of tenants has a large window from the start, as before.

@@ -4,8 +4,8 @@
 //! nobody reads. It grows by what a client takes that keeps up, as in TCP's slow start, and shrinks back once the client takes little.
 //!
 //! A tenant's loans together stay within a part of its quota `memory`. What a stalled client has been sent counts until it has read
-//! that. So a watch may go only as far into the allowance as its client has shown that it reads: those that never read, and whose
-//! sockets have taken a little, leave most of it to the others.
+//! that. So a watch may go only as far into the allowance as its client has shown that it reads: those that stall
+//! early leave most of it to the others.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -19,6 +19,8 @@ use super::RequestId;
 pub(crate) const LARGE_WINDOW_BYTES: usize = 1 << 20;
 /// A window grows to so many times its size at most.
 const GROWTH: usize = 16;
+/// Nothing is lent before a client has taken so many windows. That is more than the sockets of one that never reads take.
+const FIRST_WINDOWS: usize = 6;
 /// A loan is recalled if less than a window is taken in this time. What the evaluator had sent by then arrives within the next.
 const TERM: Duration = Duration::from_millis(500);
 
@@ -66,13 +68,15 @@ impl Lender {
         quotas: impl FnOnce() -> Quotas,
     ) -> usize {
         if loan.charged == 0 && now >= loan.term_ends {
-            *loan = Loan { term_ends: now + TERM, ..Loan::none(loan.own) };
+            let was_busy = now < loan.term_ends + TERM && loan.taken - loan.taken_before >= loan.own;
+            let taken = if was_busy { loan.taken } else { 0 };
+            *loan = Loan { taken, taken_before: taken, term_ends: now + TERM, ..Loan::none(loan.own) };
         }
         loan.taken += weight;
         let largest = LARGE_WINDOW_BYTES.min(loan.own.saturating_mul(GROWTH));
         let wanted = loan.taken.min(largest.saturating_sub(loan.own));
         // A larger window does nothing for a client that has not emptied this one.
-        if wanted <= loan.bytes || loan.taken < loan.own / 2 || unread > (loan.own + loan.bytes) / 2 {
+        if wanted <= loan.bytes || loan.taken / FIRST_WINDOWS < loan.own || unread > (loan.own + loan.bytes) / 2 {
             return 0;
         }
         let share = allowance(quotas()) / largest as u64 * loan.taken.min(largest) as u64;

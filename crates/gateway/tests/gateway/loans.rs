@@ -51,7 +51,7 @@ fn a_window_grows_while_its_client_keeps_up_and_is_small_again_once_it_has_been_
 fn clients_that_have_stalled_after_a_little_leave_a_large_window_to_one_that_reads() {
     let (mut cluster, watches) = with_watches(41);
     for &stalled in &watches[1..] {
-        read(&mut cluster, stalled, LARGE / 4);
+        read(&mut cluster, stalled, LARGE / 2);
     }
     assert!(read(&mut cluster, watches[0], 2 * LARGE) >= LARGE);
 }
