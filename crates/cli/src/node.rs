@@ -11,7 +11,7 @@ use std::{
     mem,
     os::fd::RawFd,
     path::PathBuf,
-    sync::{Arc, mpsc},
+    sync::{Arc, Weak, mpsc},
     thread,
     time::Duration,
 };
@@ -174,6 +174,15 @@ impl RunNode {
     }
 
     fn serve(&self, node_config: NodeConfig) -> Result<Infallible> {
+        let (mut process, mut role) = self.start(node_config)?;
+        let stop = process.run(&mut role);
+        // To drop a role or its process might be to wait for their threads.
+        mem::forget((role, process));
+        Err(stop.into())
+    }
+
+    /// The catalog grows with the whole network, so only a role that needs it keeps it beyond this.
+    fn start(&self, node_config: NodeConfig) -> Result<(Process, Following)> {
         let NodeConfig { secrets, settings, catalog, successions, .. } = node_config;
         if let Some(bytes) = ulimit() {
             Allocator::reserve_sparingly(bytes);
@@ -188,6 +197,7 @@ impl RunNode {
         if !matches!(kind, NodeKind::Program { .. }) {
             reserve_descriptors();
         }
+        let known = Arc::downgrade(&catalog);
         let mut process = Process::new(Config {
             me,
             addresses: layout.addresses(),
@@ -251,12 +261,8 @@ impl RunNode {
                 Box::new(cutwater_gateway::serve(&mut process, catalog, me, &options)?)
             }
         };
-        let orders = read_orders(shared, data, labelled, process.waker())?;
-        let mut role = Following { role, orders, is_stopping: false };
-        let stop = process.run(&mut role);
-        // To drop a role or its process might be to wait for their threads.
-        mem::forget((role, process));
-        Err(stop.into())
+        let orders = read_orders((shared, known), data, labelled, process.waker())?;
+        Ok((process, Following { role, orders, is_stopping: false }))
     }
 }
 
@@ -333,7 +339,11 @@ impl Role for Following {
                 Order::HandOver => self.is_stopping = true,
             }
         }
-        latest.map_or(Ok(()), |catalog| catalog.configure(self.role.as_mut(), io))?;
+        if let Some(catalog) = latest {
+            catalog.configure(self.role.as_mut(), io)?;
+            drop(catalog);
+            io.release_memory();
+        }
         let deadline = self.role.poll(io)?;
         if !self.is_stopping {
             return Ok(deadline);
@@ -349,7 +359,7 @@ impl Role for Following {
 
 /// Unpacks the catalog, on a thread of its own, whenever `up` says so. A log server then renews its label.
 fn read_orders(
-    shared: Arc<SharedCatalog>,
+    (shared, mut known): (Arc<SharedCatalog>, Weak<Catalog>),
     data: DataDir,
     labelled: Option<String>,
     waker: Waker,
@@ -369,11 +379,14 @@ fn read_orders(
                 sender.send(Order::HandOver).ok();
                 return waker.wake();
             }
-            let catalog = shared.read();
+            let mut catalog = shared.read();
+            known.upgrade().into_iter().for_each(|known| catalog.share_with(&known));
             if let Some(label) = label.as_ref().filter(|_| !catalog.is_unsaved) {
                 label.save(catalog.clone());
             }
-            if sender.send(Order::GoBy(Arc::new(catalog))).is_err() {
+            let catalog = Arc::new(catalog);
+            known = Arc::downgrade(&catalog);
+            if sender.send(Order::GoBy(catalog)).is_err() {
                 return;
             }
             waker.wake();

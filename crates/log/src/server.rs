@@ -27,7 +27,7 @@ use cutwater_protocol::{
     report::{FloorHold, LogReport, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode};
-use cutwater_stream::{Outlet, RelayClient};
+use cutwater_stream::{Outlet, RelayClient, Stream};
 use cutwater_topology::{Catalog, Layout, Publisher, Reconfigure};
 
 pub(crate) use self::resting::Resting;
@@ -156,8 +156,9 @@ pub struct LogServer {
     reporter: Reporter,
     /// Each client's link, with its nonce.
     clients: BTreeMap<Link, u64>,
-    /// As those have been told.
+    /// As those have been told, and the version of the history that it is of.
     ancestry: Option<Arc<Ancestry>>,
+    ancestry_version: Option<u64>,
     /// The replica that is being compacted, or was last.
     compacting: usize,
     /// How often that has come round.
@@ -167,6 +168,8 @@ pub struct LogServer {
     disk: DiskAdmission,
     /// What its logs take of a disk, with their reserve.
     bytes_needed: u64,
+    /// Whether a link to a peer has closed in this turn.
+    owes_stock: bool,
     /// Whether its host is about to stop.
     is_stopping: bool,
     next_tick: Instant,
@@ -232,10 +235,12 @@ impl LogServer {
             me,
             clients: BTreeMap::new(),
             ancestry: None,
+            ancestry_version: None,
             compacting: 0,
             round: 0,
             archiving: 0,
             bytes_needed: 0,
+            owes_stock: false,
             is_stopping: false,
             next_tick: Instant::START,
             next_disk_check: Instant::START,
@@ -277,7 +282,7 @@ impl LogServer {
             writes.iter().for_each(|write| self.peers.hear_confirmed(&Witness::Host(host.clone()), write));
         }
         self.peers.summons.iter_mut().for_each(|summons| summons.hear(io.now(), link, message.as_ref()));
-        self.testimonies.handle(io, link, message.as_mut(), &self.cut_dispatcher, self.peers.history());
+        self.testimonies.handle(io, link, message.as_mut(), &self.cut_dispatcher, &self.peers);
         let registry = self.replicas.iter().find(|replica| replica.log == Publisher::Registry);
         let catalogs = (&*self.catalog, registry.map_or(&[][..], Replica::catalogs_ahead));
         let controller = self.cutter.as_mut().map(|it| &mut it.controller);
@@ -375,7 +380,9 @@ impl LogServer {
         }
         let viewed = self.catalog.network().views.values().flat_map(|view| &view.from).map(|from| from.publisher);
         let logs = BTreeSet::from_iter(viewed.chain([Publisher::Registry]).filter(|&log| self.find(log).is_some()));
-        logs.into_iter().try_for_each(|log| Ok(self.outlet.stream_mut(log).flush()?))
+        // No evaluator starts before the registry's stream has the cut of its manifest, with rows or without.
+        let flush = |log| if log == Publisher::Registry { Stream::flush } else { Stream::flush_lazily };
+        logs.into_iter().try_for_each(|log| Ok(flush(log)(self.outlet.stream_mut(log))?))
     }
 
     /// The logs that it has set files of aside, or is being sent what it lacks of; all of them if it began empty.
@@ -413,8 +420,7 @@ impl LogServer {
         Ok(())
     }
 
-    /// Lets each replica apply, answer and publish, and returns whether one has more to do. The readers of one begin
-    /// with a new cut while the others are still publishing it.
+    /// Lets each replica apply, answer and publish, and returns whether one has more to do.
     fn apply(&mut self, io: &mut dyn Io, has_new_cut: bool) -> Result<bool, Fatal> {
         let mut threads = self.resting.awake(&self.replicas).filter(|replica| replica.uses_a_thread()).count();
         let mut unfinished = false;
@@ -641,6 +647,9 @@ impl Role for LogServer {
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         let is_adding = self.add_logs(io)?;
+        if std::mem::take(&mut self.owes_stock) {
+            self.take_stock()?;
+        }
         self.wal.collect(io)?;
         let is_recovering = |replica: &Replica| replica.group.is_recovering() && replica.is_in_use(&self.catalog);
         let have_recovered = !self.resting.awake(&self.replicas).any(is_recovering);
@@ -654,6 +663,7 @@ impl Role for LogServer {
         self.deliver_recovery_messages(io)?;
         let ticked = io.now() >= self.next_tick;
         if ticked {
+            io.reserve_files(cutwater_topology::files_reserved_for(self.replicas.len()));
             self.tick(io)?;
         }
         if self.slow_peers.poll(io.now(), self.next_tick, &mut self.peers) || ticked {
@@ -702,7 +712,7 @@ impl Role for LogServer {
             self.replicas[0].group.drive(&mut self.wal, &mut self.peers)?;
         }
         if let Some(registry) = registry {
-            self.supervisors.name_cluster(io, self.peers.cluster(), self.peers.history());
+            self.supervisors.name_cluster(io, &self.peers);
             let digest = self.supervisors.vouch(io, &self.replicas[registry], &self.catalog);
             self.cutter.iter_mut().for_each(|cutter| cutter.controller.set_registry_digest(digest));
             // Only the founder's word makes a cluster of blank servers.

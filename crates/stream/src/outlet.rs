@@ -3,7 +3,7 @@
 //! A reader that keeps up is served from the tail in memory, and one that does not from disk, a few blocks at a time.
 //! All that is kept for a reader is its position, as for a consumer of Kafka, so a slow one costs the publisher nothing
 //! and delays nobody. Hundreds that are behind at once, as after a restart of the cluster, share a budget for each poll
-//! in round robin, so that a log server still answers writes.
+//! in round robin, so that a log server still answers writes. The cut log and the registry have one each, as all else waits for them.
 //!
 //! A log server may have thousands of streams, of which few have rows in a cut. The others are *quiet*: the outlet itself adds
 //! each cut to those that are read, and to the rest once they are asked for. A poll passes over them.
@@ -31,7 +31,7 @@ const BLOCKS_PER_TURN: usize = 16;
 /// The same while it loads, if it has asked for short turns.
 const BLOCKS_PER_SHORT_TURN: usize = 1;
 /// And about how much all the readers that are behind are served together.
-const CATCH_UP_BYTES: isize = cutwater_runtime::mib(16) as isize;
+const CATCH_UP_BYTES: isize = cutwater_runtime::mib(2) as isize;
 /// A log server has hundreds of readers that take batches. Once a poll has sent so many, the other streams' wait for the next.
 const BATCHES_PER_TURN: usize = 8;
 /// Compaction waits for a reader below the floor while that reader is served at least this often.
@@ -51,8 +51,8 @@ pub struct Outlet {
     /// The cut that the quiet streams have reached.
     passed: Cut,
     subscriptions: BTreeMap<Link, Publisher>,
-    /// The first reader that is behind for which the last poll had nothing left.
-    next_behind: Option<ReaderId>,
+    /// For each budget, the first reader that is behind for which the last poll had nothing left.
+    next_behind: [Option<ReaderId>; 3],
     /// The last cut that ends a batch.
     batch_end: Cut,
     /// What relays have yet to be told.
@@ -79,6 +79,8 @@ struct Offer {
     readers: BTreeMap<Link, Reader>,
     /// Whether a reader may have something to be sent.
     is_dirty: bool,
+    /// Whether the readers that keep up and wait for every cut have been served since that last became so.
+    is_sent_ahead: bool,
     is_withheld: bool,
     is_quiet: bool,
     batch: Batch,
@@ -92,6 +94,8 @@ struct Batch {
 
 struct Reader {
     selections: Vec<Selection>,
+    /// The bits of the relations whose chunks it is sent.
+    relations: u64,
     /// The last cut that the reader has whole.
     frontier: Option<(Epoch, Cut)>,
     /// Until it has one: where it wants its snapshot, and what is left to send of that.
@@ -127,10 +131,8 @@ impl Outlet {
     /// Serves a stream from now on.
     pub fn offer(&mut self, publisher: Publisher, stream: Stream) {
         let batch = Batch { after: Cut(0), due: Instant::NEVER };
-        self.offers.insert(
-            publisher,
-            Offer { stream, readers: BTreeMap::new(), is_dirty: false, is_withheld: false, is_quiet: false, batch },
-        );
+        let (readers, is_dirty, is_sent_ahead, is_withheld, is_quiet) = Default::default();
+        self.offers.insert(publisher, Offer { stream, readers, is_dirty, is_sent_ahead, is_withheld, is_quiet, batch });
         self.polled.insert(publisher);
     }
 
@@ -142,7 +144,7 @@ impl Outlet {
     /// A stream that is on offer, to write to. Its readers are served at the next poll.
     pub fn stream_mut(&mut self, publisher: Publisher) -> &mut Stream {
         let offer = self.offers.get_mut(&publisher).expect("a stream that is on offer");
-        offer.is_dirty = true;
+        offer.mark_dirty();
         self.polled.insert(publisher);
         &mut offer.stream
     }
@@ -234,6 +236,7 @@ impl Outlet {
                 };
                 let credit = CREDIT_BYTES as isize;
                 let reader = Reader {
+                    relations: relation_bits(selections.iter().map(|selection| selection.relation).chain([GAP])),
                     selections,
                     frontier: after,
                     wanted,
@@ -253,7 +256,7 @@ impl Outlet {
                 offer.catch_up(self.passed)?;
                 offer.readers.insert(link, reader);
                 self.polled.insert(publisher);
-                offer.is_dirty = true;
+                offer.mark_dirty();
                 self.subscriptions.insert(link, publisher);
             }
             Request::Credit(bytes) => {
@@ -297,7 +300,7 @@ impl Outlet {
         let publisher = *self.subscriptions.get(&link)?;
         let offer = self.offers.get_mut(&publisher)?;
         self.polled.insert(publisher);
-        offer.is_dirty = true;
+        offer.mark_dirty();
         offer.readers.get_mut(&link)
     }
 
@@ -332,11 +335,9 @@ impl Outlet {
         self.offers.values().flat_map(|offer| offer.readers.values()).all(|reader| reader.caught_up)
     }
 
-    /// Sends what is new in a stream to the readers that wait for every cut, ahead of the poll.
+    /// Queues what is new in a stream for the readers that wait for every cut, ahead of the poll. One flush then sends that of all streams.
     pub fn send_now(&mut self, io: &mut dyn Io, publisher: Publisher) -> Result<(), Fatal> {
-        self.offers.get_mut(&publisher).expect("a stream that is on offer").send_now(io, &mut self.reports)?;
-        io.flush();
-        Ok(())
+        self.offers.get_mut(&publisher).expect("a stream that is on offer").send_now(io, &mut self.reports)
     }
 
     /// The sum of the numbers of the blocks that its readers have come to.
@@ -348,14 +349,14 @@ impl Outlet {
     /// Serves the readers, and compacts.
     pub fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         let (now, mut deadline, mut batches) = (io.now(), Instant::NEVER, 0);
-        let mut budget = CatchUpBudget { first: self.next_behind.take(), left: CATCH_UP_BYTES, next: None };
+        let mut budgets = self.next_behind.map(|first| CatchUpBudget { first, left: CATCH_UP_BYTES, next: None });
         while let Some(&(_, publisher)) = self.timers.first().filter(|&&(due, _)| due <= now) {
             self.timers.pop_first();
             self.polled.insert(publisher);
         }
         let mut passed_over = Vec::new();
         for &publisher in &self.polled {
-            let Offer { stream, readers, is_dirty, is_quiet, batch, .. } =
+            let Offer { stream, readers, is_dirty, is_sent_ahead, is_quiet, batch, .. } =
                 self.offers.get_mut(&publisher).expect("a stream that is on offer");
             if (std::mem::take(is_dirty) || now >= batch.due)
                 && let Some(content) = stream.content()
@@ -363,9 +364,11 @@ impl Outlet {
                 *is_dirty = batches >= BATCHES_PER_TURN;
                 let batch_is_due = !*is_dirty && batch.end_at(content.extent.upper, self.batch_end, now);
                 for (&link, reader) in readers.iter_mut() {
+                    let is_due = if reader.in_batches { batch_is_due } else { !*is_sent_ahead };
                     if !reader.caught_up {
+                        let budget = &mut budgets[CatchUpBudget::index(publisher)];
                         *is_dirty |= stream.discard_if_damaged(budget.serve(io, (publisher, link), reader, content))?;
-                    } else if batch_is_due || !reader.in_batches {
+                    } else if is_due {
                         batches += usize::from(reader.in_batches);
                         *is_dirty |= stream.discard_if_damaged(reader.serve(io, link, content))?;
                     }
@@ -382,16 +385,20 @@ impl Outlet {
             deadline = deadline.min(if *is_dirty { now } else { due });
         }
         passed_over.iter().for_each(|publisher| _ = self.polled.remove(publisher));
-        self.next_behind = budget.next;
+        self.next_behind = budgets.map(|budget| budget.next);
         Ok(self.timers.first().map_or(deadline, |&(due, _)| due.min(deadline)))
     }
 }
 
 impl Offer {
+    fn mark_dirty(&mut self) {
+        (self.is_dirty, self.is_sent_ahead) = (true, false);
+    }
+
     /// Adds the cuts that have passed a quiet stream by.
     fn catch_up(&mut self, passed: Cut) -> Result<(), Fatal> {
         if self.is_quiet && self.stream.extent().is_some_and(|extent| extent.upper < passed) {
-            self.is_dirty = true;
+            self.mark_dirty();
             self.stream.append(Delta::<Payload> { cut: passed, changes: Vec::new() })?;
         }
         Ok(())
@@ -403,11 +410,20 @@ impl Offer {
             self.stream.discard_if_damaged(reader.serve(io, link, content))?;
             reports.extend(reader.report());
         }
+        self.is_sent_ahead = true;
         Ok(())
     }
 }
 
 impl CatchUpBudget {
+    fn index(publisher: Publisher) -> usize {
+        match publisher {
+            Publisher::Cuts => 0,
+            Publisher::Registry => 1,
+            Publisher::Source(_) | Publisher::Program(_) => 2,
+        }
+    }
+
     /// Gives a reader that is behind its turn, if that has come. Returns whether it could be sent more at once.
     fn serve(&mut self, io: &mut dyn Io, id: ReaderId, reader: &mut Reader, content: &Content) -> Result<bool, Fatal> {
         let credit = reader.credit;
@@ -487,7 +503,7 @@ impl Reader {
                 },
                 Next::Snapshot => self.send_snapshot_part(io, link, content)?,
                 Next::Deltas { incarnation, block, chunk } if incarnation == content.incarnation => {
-                    match content.read(block, self.relations())? {
+                    match content.read(block, self.relations)? {
                         Some(ReadBlock { chunks, upper, is_tail }) => {
                             self.send_block(io, link, content, &chunks[chunk.min(chunks.len())..], Some(upper));
                             if is_tail {
@@ -507,14 +523,9 @@ impl Reader {
         Ok(true)
     }
 
-    /// The bits of those whose chunks it is sent.
-    fn relations(&self) -> u64 {
-        relation_bits(self.selections.iter().map(|selection| selection.relation).chain([GAP]))
-    }
-
     fn send_snapshot_part(&mut self, io: &mut dyn Io, link: Link, content: &Content) -> Result<Next, Fatal> {
         let Some(mut snapshot) = self.snapshot.take() else { return Ok(self.send_gone(io, link)) };
-        match snapshot.next(content, self.relations())? {
+        match snapshot.next(content, self.relations)? {
             SnapshotPart::Rows(chunks) => self.send_block(io, link, content, &chunks, None),
             SnapshotPart::Undo(chunks) => {
                 let selected = chunks.iter().flat_map(|chunk| self.selections.iter().filter_map(|it| it.apply(chunk)));
@@ -599,39 +610,64 @@ mod tests {
     use super::*;
     use crate::{Delta, follower::tests::IdleRole};
 
-    #[test]
-    fn many_readers_that_are_behind_are_served_in_turn_and_not_in_one_poll() {
-        const READERS: usize = 100;
+    const READERS: usize = 100;
+    const SOURCE: Publisher = Publisher::Source(cutwater_topology::SourceId(0));
+
+    /// Runs a test on an outlet with large streams of the cut log and of a source. It is also given a way to subscribe a reader.
+    fn with_large_streams(test: impl FnOnce(&mut Outlet, &mut dyn Io, &dyn Fn(&mut Outlet, &mut dyn Io, Publisher))) {
         let mut world = World::new(0);
         let [publisher, reader] = ["publisher", "reader"].map(|name| world.add(name, |_| Ok(IdleRole)));
         world.with(publisher, |_: &mut IdleRole, io| {
-            let (mut outlet, mut rows) = (Outlet::default(), ChangesBuilder::default());
-            (0..200_000).for_each(|row| rows.push_values(Sign::Insert, [Value::Number(row << 32)]));
-            let mut stream = Stream::recover(io.disk(), "stream").unwrap();
-            let snapshot = Delta { cut: Cut(1), changes: vec![(0, rows.finish())] };
-            stream.begin(io, Epoch { began: 1, nonce: 1 }, &Lineage::default(), snapshot).unwrap();
-            outlet.offer(Publisher::Cuts, stream);
-            let selections = vec![Selection::all(0, 0)];
-            let request = Request::Subscribe {
-                publisher: Publisher::Cuts,
-                selections,
-                after: None,
-                wanted: None,
-                marks: Marks::default(),
-                in_batches: false,
-                is_standby: false,
-                in_short_turns: false,
-            };
-            for _ in 0..READERS {
+            let mut outlet = Outlet::default();
+            for (publisher, name) in [(Publisher::Cuts, "cuts"), (SOURCE, "source")] {
+                let mut rows = ChangesBuilder::default();
+                (0..200_000).for_each(|row| rows.push_values(Sign::Insert, [Value::Number(row << 32)]));
+                let mut stream = Stream::recover(io.disk(), name).unwrap();
+                let snapshot = Delta { cut: Cut(1), changes: vec![(0, rows.finish())] };
+                stream.begin(io, Epoch { began: 1, nonce: 1 }, &Lineage::default(), snapshot).unwrap();
+                outlet.offer(publisher, stream);
+            }
+            test(&mut outlet, io, &|outlet, io, publisher| {
+                let request = Request::Subscribe {
+                    publisher,
+                    selections: vec![Selection::all(0, 0)],
+                    after: None,
+                    wanted: None,
+                    marks: Marks::default(),
+                    in_batches: false,
+                    is_standby: false,
+                    in_short_turns: false,
+                };
                 let link = io.connect(reader, Service::Stream);
                 outlet.handle(io, link, Event::Received(cutwater_runtime::encode(&request).into())).unwrap();
-            }
-            let served =
-                |outlet: &Outlet| outlet.offers[&Publisher::Cuts].readers.values().filter(|r| r.credit <= 0).count();
+            });
+        });
+    }
+
+    /// How many readers of a stream have used up their credit.
+    fn served(outlet: &Outlet, publisher: Publisher) -> usize {
+        outlet.offers[&publisher].readers.values().filter(|reader| reader.credit <= 0).count()
+    }
+
+    #[test]
+    fn many_readers_that_are_behind_are_served_in_turn_and_not_in_one_poll() {
+        with_large_streams(|outlet, io, subscribe| {
+            (0..READERS).for_each(|_| subscribe(outlet, io, Publisher::Cuts));
             outlet.poll(io).unwrap();
-            assert!((1..READERS / 2).contains(&served(&outlet)));
+            assert!((1..READERS / 2).contains(&served(outlet, Publisher::Cuts)));
             assert!((0..READERS).any(|_| outlet.poll(io).unwrap() == Instant::NEVER));
-            assert_eq!(served(&outlet), READERS);
+            assert_eq!(served(outlet, Publisher::Cuts), READERS);
+        });
+    }
+
+    #[test]
+    fn a_reader_of_the_cut_log_does_not_wait_for_a_round_of_the_sources_readers() {
+        with_large_streams(|outlet, io, subscribe| {
+            (0..READERS).for_each(|_| subscribe(outlet, io, SOURCE));
+            outlet.poll(io).unwrap();
+            subscribe(outlet, io, Publisher::Cuts);
+            outlet.poll(io).unwrap();
+            assert!(served(outlet, SOURCE) < READERS && served(outlet, Publisher::Cuts) == 1);
         });
     }
 }

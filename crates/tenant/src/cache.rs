@@ -76,6 +76,12 @@ pub(crate) struct Update {
     pub lost: Vec<SharedRow>,
 }
 
+impl Update {
+    pub fn is_empty(&self) -> bool {
+        self.gained.is_empty() && self.lost.is_empty()
+    }
+}
+
 impl PublicCache {
     pub fn new(view: PublicView) -> PublicCache {
         let (held, indexes, reported, fetched, dropped) = Default::default();
@@ -105,6 +111,18 @@ impl PublicCache {
     /// The version that it comes to if it is to advance up to one.
     pub fn reachable(&self, version: u64) -> u64 {
         version.min(self.view.latest()).max(self.version)
+    }
+
+    /// The same with its size, if that is a later one for which no index has to be built.
+    pub fn passable(&self, version: u64) -> Option<(u64, usize)> {
+        self.view.indexed_version(version, &self.indexes).filter(|&(version, _)| version > self.version)
+    }
+
+    /// Whether a version may have changed a key that is read. It is assumed of one that is large, or has been merged with others.
+    pub fn may_read_changes_of(&self, version: u64) -> bool {
+        let is_read = |key| self.reported.contains(&key) || self.fetched.contains(&key);
+        self.has_indexes()
+            && self.view.may_change(version, |row| self.indexes.iter().any(|columns| is_read(hash_key(row, columns))))
     }
 
     /// The view's index on some columns. The work of building it is charged either way, as who asks first differs from
@@ -204,6 +222,11 @@ impl PublicCache {
         }
         doubtful.retain(|row| ended.is_none() || !is_read(row, paths, reads));
         self.remove(doubtful)
+    }
+
+    /// Whether most of its keys are sure to be no longer read.
+    pub fn has_many_keys(&self, reads: &ReadSet) -> bool {
+        self.fetched.len().max(self.reported.len()) > 2 * reads.len()
     }
 
     /// Gives up the keys that are no longer read, once those are the majority. Only while no query runs.

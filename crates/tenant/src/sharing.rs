@@ -26,10 +26,18 @@ impl Tenant {
     /// Stages the changes of the public views up to a version, or to the latest if that is earlier. This takes time in
     /// proportion to those changes or to the tenant's size, whichever is less, and its work is not metered.
     pub fn advance_public(&mut self, version: u64) {
+        self.advance_public_after(0, version);
+    }
+
+    /// The same, if no version up to the one that is `passed` has changed a key of its [interests](Tenant::take_interests). Those take no time.
+    pub fn advance_public_after(&mut self, passed: u64, version: u64) {
         self.assert_finished();
         let behind = self.views.behind(version);
         self.afford_public_indexes(&behind, version);
         for view in behind {
+            if self.views.pass(view, passed, &self.reads) && passed == version {
+                continue;
+            }
             self.views.budget = self.ceiling(self.rebuilding).size.bytes as usize;
             let update = loop {
                 match self.afford(view, version).or_else(|_| self.swept().afford(view, version)) {
@@ -40,6 +48,16 @@ impl Tenant {
             };
             self.views.advance(view, update, &mut self.context.symbols);
         }
+    }
+
+    /// Whether a version of the public views may have changed a key that it reads now.
+    pub fn may_read_changes_of(&self, version: u64) -> bool {
+        self.views.caches().any(|cache| cache.may_read_changes_of(version))
+    }
+
+    /// Whether they have [affordable sizes](Tenant::affordable_sizes) at a version.
+    pub fn affords_public(&self, version: u64) -> bool {
+        self.affordable_sizes().into_iter().all(|(view, size)| self.views.public_view(view).size(version) <= size)
     }
 
     /// The public views for whose indexes it is charged, each with a number of rows up to which it is sure to fit its budget. A

@@ -16,8 +16,9 @@ use cutwater_store::{
     parallel::Parallelism,
     reserve,
     symbols::Symbols,
-    table::{IndexId, IntervalColumns, Table, codec, hash::extend_hash, words::Column},
+    table::{IndexId, IntervalColumns, Table, codec, hash::extend_hash, prefetch::prefetch, words::Column},
 };
+use prefetch_index::prefetch_index;
 
 use crate::{
     cache::{Interest, PublicCache, Update},
@@ -139,6 +140,16 @@ impl Views {
         (0..).zip(&self.paths).filter_map(|(id, path)| Some((id, path.as_ref()?)))
     }
 
+    /// Asks for the lists that each commit goes through.
+    pub fn prefetch(&self) {
+        prefetch(&*self.numbers);
+        prefetch(&*self.read);
+        prefetch(&*self.store.summaries);
+        prefetch(&*self.paths);
+        self.store.tables.iter().for_each(|table| prefetch_index(std::slice::from_ref(table), 0));
+        self.caches.values().for_each(|cache| prefetch(&**cache));
+    }
+
     /// The table of a view. If it is new, it has these columns.
     pub fn table(&mut self, view: usize, kinds: impl FnOnce() -> Box<[Type]>) -> TableId {
         let at = self.numbers.binary_search_by_key(&view, |&(view, _)| view).unwrap_or_else(|at| {
@@ -170,6 +181,23 @@ impl Views {
             .filter(|(_, cache)| cache.reachable(version) > cache.version)
             .map(|(&view, _)| view)
             .collect()
+    }
+
+    /// Takes a cache up to a version that changes none of its keys, unless an index has to be built for that. Returns whether it has.
+    pub fn pass(&mut self, view: usize, version: u64, reads: &ReadSet) -> bool {
+        let cache = self.caches.get_mut(&view).expect("a shared view");
+        let Some((version, size)) = cache.passable(version) else { return false };
+        debug_assert!(
+            !cache.view.is_readable(version)
+                || cache.update_to(version, &paths_into(&self.paths, view), reads, self.budget).is_empty(),
+            "a version was passed over that changes a key which is read"
+        );
+        (cache.version, cache.size) = (version, size);
+        true
+    }
+
+    pub fn caches(&self) -> impl Iterator<Item = &PublicCache> {
+        self.caches.values().map(|cache| &**cache)
     }
 
     /// The cache of a public view, and the paths into it.
@@ -283,7 +311,7 @@ impl Views {
 
     /// Stages the changes of a cache up to a version of its view. Only between steps.
     pub fn advance(&mut self, view: usize, (version, update): (u64, Update), symbols: &mut Symbols) {
-        if let Some(table) = self.caches[&view].table {
+        if let Some(table) = self.caches[&view].table.filter(|_| !update.gained.is_empty()) {
             self.doubt(most_text_bytes(&self.store.tables[table as usize], &update.gained));
         }
         let cache = self.caches.get_mut(&view).expect("a shared view");
@@ -311,7 +339,9 @@ impl Views {
 
     /// Ends the interest in keys that are no longer read, once those are the majority. Only while no query runs.
     pub fn drop_unread_keys(&mut self, reads: &ReadSet) {
-        self.caches.iter_mut().for_each(|(&view, cache)| cache.drop_unread_keys(&paths_into(&self.paths, view), reads));
+        for (&view, cache) in self.caches.iter_mut().filter(|(_, cache)| cache.has_many_keys(reads)) {
+            cache.drop_unread_keys(&paths_into(&self.paths, view), reads);
+        }
     }
 
     pub fn take_interests(&mut self) -> Vec<Interest> {

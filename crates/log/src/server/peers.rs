@@ -17,8 +17,13 @@ const HEARTBEAT_BYTES: usize = 128;
 impl LogServer {
     pub(super) fn handle_peer(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         // A link that has closed is dialed again at once, and the testimony in that hello is the one that counts.
-        if self.peers.needs_logs(link) || matches!(event, Event::Closed) {
-            self.take_stock()?;
+        if matches!(event, Event::Closed) {
+            self.owes_stock = true;
+        } else if self.peers.needs_logs(link) {
+            self.count_logs()?;
+            if self.peers.needs_testimony(link) {
+                self.testify();
+            }
         }
         let event = self.peers.handle(io, link, event)?;
         self.follow_peers(io.now())?;
@@ -38,18 +43,29 @@ impl LogServer {
 
     /// Gives the logs those messages of recovery whose senders' tenures have been [saved](crate::consensus::Peers::is_saved).
     pub(super) fn deliver_recovery_messages(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
-        for ((peer, log, is_request), message) in std::mem::take(&mut self.recovery_messages) {
-            let Some(replica) = self.find(log) else { continue };
-            self.resting.wake(replica);
-            let [one, other] = self.replicas[replica].group.members.other_than(self.me);
-            let third = if one == peer { other } else { one };
-            if !self.peers.is_saved(io.now(), peer, third) {
-                self.recovery_messages.insert((peer, log, is_request), message);
-                continue;
-            }
-            self.replicas[replica].group.on_message(io, peer, message, &self.wal, &mut self.peers)?;
+        let mut waiting = std::mem::take(&mut self.recovery_messages).into_iter();
+        waiting.try_for_each(|((peer, log, _), message)| self.deliver_recovery_message(io, peer, log, message))
+    }
+
+    /// The same for one, which takes the place of any of its kind that waits.
+    fn deliver_recovery_message(
+        &mut self,
+        io: &mut dyn Io,
+        peer: NodeId,
+        log: Publisher,
+        message: PeerMessage,
+    ) -> Result<(), Fatal> {
+        let Some(replica) = self.find(log) else { return Ok(()) };
+        self.resting.wake(replica);
+        let [one, other] = self.replicas[replica].group.members.other_than(self.me);
+        let third = if one == peer { other } else { one };
+        let kind = (peer, log, matches!(message, PeerMessage::RecoveryRequest));
+        if !self.peers.is_saved(io.now(), peer, third) {
+            self.recovery_messages.insert(kind, message);
+            return Ok(());
         }
-        Ok(())
+        self.recovery_messages.remove(&kind);
+        self.replicas[replica].group.on_message(io, peer, message, &self.wal, &mut self.peers)
     }
 
     fn on_disconnect(&mut self, peer: NodeId) {
@@ -134,9 +150,7 @@ impl LogServer {
                 self.resting.wake(replica);
                 match &message {
                     PeerMessage::RecoveryRequest | PeerMessage::RecoveryState { .. } => {
-                        let is_request = matches!(message, PeerMessage::RecoveryRequest);
-                        self.recovery_messages.insert((peer, log, is_request), message);
-                        return self.deliver_recovery_messages(io);
+                        return self.deliver_recovery_message(io, peer, log, message);
                     }
                     PeerMessage::Raft(bytes) if bytes.len() > HEARTBEAT_BYTES => {
                         self.disk.count_replicated(bytes.len())
@@ -171,7 +185,7 @@ impl LogServer {
                 self.peers.on_moved(io, &moved)?;
                 self.forget_moved_peers();
             }
-            Envelope::Standing(_) => return Err(Fatal::protocol("a standing that shares its frame")),
+            Envelope::Standing(..) => return Err(Fatal::protocol("a standing that shares its frame")),
             Envelope::Usage(usage) => {
                 let neighbours = self.disk.space.on_usage(io.now(), peer, usage);
                 if self.cutter.is_some() {

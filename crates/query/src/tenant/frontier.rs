@@ -13,6 +13,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use cutwater_history::History;
 use cutwater_protocol::{Cut, Marks, QueryId};
 use cutwater_rows::Changes;
+use cutwater_store::table::prefetch::prefetch;
 use cutwater_tenant::Basis;
 
 use super::{
@@ -93,6 +94,7 @@ impl Tenant {
         let pending = self.views.values().map(|state| state.pending).chain(own).flatten().min();
         let (limit, slowest) = self.limit(backlog);
         self.cut = self.cut.max(pending.map_or(limit, |pending| pending.previous().min(limit)));
+        self.halted_at = (pending == Some(self.cut.next())).then_some(self.cut);
         Frontier { pending, limit, slowest }
     }
 
@@ -113,6 +115,9 @@ impl Tenant {
 
     fn begin_task(&mut self, backlog: &Backlog, history: &History, events: &mut Vec<TenantEvent>) -> Step {
         let Frontier { pending, limit, slowest } = self.catch_up(backlog);
+        if let (State::Idle(engine), true) = (&self.state, pending.is_some_and(|it| it <= limit)) {
+            prefetch(&**engine);
+        }
         let mut input = TaskInput { cut: self.cut, through: self.cut, ..TaskInput::default() };
         let mut output = TaskOutput::default();
         self.take_reads(true, history, &mut input, &mut output, events);
@@ -226,11 +231,18 @@ impl Tenant {
 
     /// The last of the cuts up to `limit` that fit in one task.
     fn batch_end(&self, backlog: &Backlog, limit: Cut) -> Cut {
+        // No cut is divided, and as a rule there is only one.
+        if limit <= self.cut.next() && self.views.values().all(|it| it.pending.is_none_or(|cut| cut >= limit)) {
+            return limit;
+        }
         let end = |state: &ViewState| backlog.spool.cut_at_plain_size(state.queue, state.pending?, TASK_BYTES);
-        let public_end = |(&view, state): (_, &ViewState)| {
-            backlog.public_cut_at_size(view, state.read_from(self.cut)?.next(), TASK_BYTES)
-        };
-        self.views.values().filter_map(end).chain(self.views.iter().filter_map(public_end)).fold(limit, Cut::min)
+        let public_end =
+            |&view| backlog.public_cut_at_size(view, self.views.get(&view)?.read_from(self.cut)?.next(), TASK_BYTES);
+        self.views
+            .values()
+            .filter_map(end)
+            .chain(backlog.public_views.keys().filter_map(public_end))
+            .fold(limit, Cut::min)
     }
 
     /// Gives a task the large views that have reached the next cut, to stage ahead. Returns whether there are any.
@@ -272,6 +284,7 @@ impl Tenant {
             query,
             compiled: compiled.clone(),
         }));
+        input.unconcerned_through = Some(self.public_cuts.map_or(input.through, |(first, _)| first.previous()));
         for (&view, state) in &mut self.views {
             state.taken = backlog.upper(view).map(|upper| upper.min(input.through));
             if let Some(public) = backlog.public_views.get(&view) {

@@ -21,7 +21,7 @@ use std::{collections::BTreeSet, ops::Range};
 use cutwater_plan::value::{Patterns, Steps};
 use cutwater_store::{
     buffer::Buffer,
-    parallel::{Parallelism, has_idle_cores, is_in_background},
+    parallel::{Parallelism, is_in_background},
     symbols::Symbols,
     table::{Table, codec::Gathered, hash::RowId},
 };
@@ -50,6 +50,8 @@ pub(crate) use self::{
 
 /// Threads that count rows take up to three times the CPU of one, so fewer than this gain too little.
 const LEAST_THREADS: usize = 4;
+/// In a storm the next hop needs cores too, so this many must be to spare.
+const LEAST_STORM_THREADS: usize = 6;
 /// Beside other nodes, a step has no more than this in its first third of a second, which is about so many turns.
 const SHORT_STEP_THREADS: usize = 8;
 const SHORT_TURNS: usize = 32;
@@ -107,21 +109,28 @@ impl Context {
 
     /// The threads for a large task that counts rows in a table, if it is to have several.
     pub fn threads(&self) -> Option<Parallelism> {
-        let is_long = self.is_program && (!self.has_loaded || self.turns > SHORT_TURNS);
-        match self.threading {
-            _ if self.parallelism.threads < LEAST_THREADS => None,
-            Threading::Always => Some(self.parallelism),
-            _ if !has_idle_cores() => None,
-            _ if is_long => Some(self.parallelism),
-            _ if is_in_background() => None,
-            _ => Some(self.parallelism.with_at_most(SHORT_STEP_THREADS)),
-        }
+        let least =
+            if self.threading == Threading::Always || self.is_long() { LEAST_THREADS } else { LEAST_STORM_THREADS };
+        (self.parallelism.threads >= least).then(|| self.spare_threads()).filter(|it| it.threads >= least)
     }
 
-    /// The same for one that only goes through so many rows.
+    /// The same for one that only goes through so many rows, which takes no more CPU on threads.
     #[inline]
     pub(crate) fn threads_for_pass(&self, rows: usize) -> Option<Parallelism> {
-        if rows >= self.large_rows() { self.threads() } else { None }
+        (rows >= self.large_rows()).then(|| self.spare_threads()).filter(|it| it.threads > 1)
+    }
+
+    fn is_long(&self) -> bool {
+        self.is_program && (!self.has_loaded || self.turns > SHORT_TURNS)
+    }
+
+    fn spare_threads(&self) -> Parallelism {
+        match self.threading {
+            Threading::Always => self.parallelism,
+            _ if self.is_long() => self.parallelism.on_spare_cores(),
+            _ if is_in_background() => self.parallelism.with_at_most(1),
+            _ => self.parallelism.with_at_most(SHORT_STEP_THREADS).on_spare_cores(),
+        }
     }
 
     /// From how many rows on it is worth waking threads to count them.
