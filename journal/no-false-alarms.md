@@ -78,7 +78,7 @@ A third run shared its cores with two suites of tests, got under one, and fell 1
 - Any large network under load has slack, as its programs wake together and queue. So this is the usual price there.
 - With slack, a reader puts up with a copy that is always up to 250 ms late, and a gateway with an evaluator that is up to 2.2 s behind. Only [the moving of nodes](moving-nodes.md) then leaves such a host.
 
-At first a zone's loss took over 1 s. A reader whose copy did not answer asked the others only every 270 ms, so each hop added that. It now asks as often as without slack.
+At first a zone's loss took over 1 s. A reader whose copy did not answer asked the others only every 270 ms, so each hop added that. It now asks as often as without slack, and goes on expecting an answer for longer. The two were changed together. With 200 ms the test holds without the first, so no test guards that one.
 
 ## What is left
 - **The start.** Nodes come up over some seconds. A reader takes the copy that is there, and returns to its own when that is. The log's line says `why="returns"`. Waiting for the first copy would slow every restart beside a dead host.
