@@ -318,6 +318,8 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Placing for storms](placing-for-storms.md)
 - [The streams between two processes share one connection](trunks.md)
 - [Windows are lent to those that read](lending-windows.md)
+- [No false alarms](no-false-alarms.md)
+- [One cut on its way](one-cut-on-its-way.md)
 - [Cold tenants](cold-tenants.md)
 - [Storms on four cores](storms-on-four-cores.md)
 - [A linear roll call](a-linear-roll-call.md)

@@ -12,6 +12,6 @@ part of the plain diff, and none of 6,756 requests got an error or a `410`.
 To spare a diff that is being sent was not tried: a reader that stops would then hold a history beyond its quota.
 
 **A lead that was something else.** The acknowledgement of a released diff can get `410`. Random releases, pauses and restarts, with a retention of a few seconds, showed that in four of eight runs. Each time the reader acknowledged over a retention late, and had released a later diff meanwhile.
-Only the last release keeps its pin, as each pin takes room in `saved_answers` from acknowledged cursors. Nothing is lost: the earlier acknowledgement stays good, and the clients go on to the next. The manual had promised it of every held diff, and now says which.
+Only the last release keeps its pin, as each pin takes room in `saved_answers` from acknowledged cursors. Nothing is lost: the earlier acknowledgement stays good, and the clients go on to the next. The manual promises it of every held diff, so this is bug 1271, which is open.
 
 **`feeds/test_silence.py`** demanded that a source is stale exactly from 2,000 ms on by the events' `time`. The steady time counts too, and is read and rounded apart from that. It still must be stale from then on, and may be from 1,900 ms.
