@@ -2,7 +2,7 @@
 
 use std::{fs, fs::File};
 
-use cutwater_client::Positions;
+use cutwater_client::{Positions, Start};
 use rustix::process::Signal;
 
 use crate::{
@@ -45,6 +45,12 @@ fn elections_changes_of_copy_and_the_fate_of_queries_each_leave_a_line_without_c
     model.write(&[], &[(1, 2), (2, 3)]);
     model.tenant.answer("far", &Positions::new()).unwrap();
     cluster.signal(&["reach-1"], Signal::CONT);
+
+    // With the standby paused, the watch's snapshot can only come from the first copy.
+    let mut watch = model.tenant.watch(&["far"], Start::Snapshot(Positions::new()));
+    cluster.signal(&["query-0-1"], Signal::STOP);
+    watch.next_event().unwrap();
+    cluster.signal(&["query-0-1"], Signal::CONT);
 
     cluster.signal(&["reach-0", "query-0-0"], Signal::STOP);
     expect(&["a reader changes copy", "from=\"reach-0\" to=\"reach-1\""]);
