@@ -6,7 +6,7 @@ On twelve hosts of four cores, an evaluator's calm work took half of the cores t
 Thousands of tenants take turns, so a commit finds nothing cached. One changed row enters its view, several projections and their indexes, and each of those is a chain of misses in which one waits for the other. No function has over 5%.
 
 ## Each change
-The first four are by the example `replay --queries`, with `ledger` at scale 0.4 and a cut every 18 ms, on a busy machine. A figure is the tenants' CPU time in calm traffic, divided by that of the programs in the same run, which did not change.
+The table is by the example `replay --queries`, with `ledger` at scale 0.4 and a cut every 18 ms, on a busy machine. A figure is the tenants' CPU time in calm traffic, divided by that of the programs in the same run, which did not change.
 Each is the range of two to seven runs. All had equal digests, equal charges and equal units of work. None moved a storm.
 
 | | without it | with it |
@@ -16,6 +16,8 @@ Each is the range of two to seven runs. All had equal digests, equal charges and
 | for its summaries' tables, and the buckets, heads and lists that their rows will need (`store/src/table/prefetch.rs`) | 1.65 to 1.66 | the same |
 | for the code of the queries that are to run | 1.62 to 1.68 | the same |
 | a tenant with room for all its texts does not measure those that it loses | 1.58 to 1.59 | 1.53 to 1.56 |
+
+On `freight`, `metering` and `certificates` at scale 0.15, whose tenants are small, two runs each showed neither a gain nor a loss in CPU time.
 
 **Passing over public versions.** Each commit went through all changes of the public views since its last. After a second that version had been given up, and it searched for every key that it reads. A task that was behind also made a commit for each cut that changed any public view: tenants times cuts.
 The interests already say which cuts matter. Once a task has read new keys, it looks at the few rows of each later cut itself. Forks still commit at each, as their leads depend on that.
