@@ -36,8 +36,12 @@ fn no_network_comes_into_force_that_a_host_of_an_earlier_version_may_not_take() 
 
     // The revision is staged, and waits for paused evaluators, when a host that has heard of it goes back.
     let staged_nodes = |host: &Cluster| host.nodes().iter().filter(|node| node.name.ends_with("-v1")).count();
-    let waiting = ["query-operator-0", "query-operator-1"].map(|name| {
-        let host = hosts.iter().position(|host| host.nodes().iter().any(|node| node.name == name)).unwrap();
+    // That host has one of them, so its restart leaves a copy that runs.
+    let has = |host: &Cluster, name: &str| host.nodes().iter().any(|node| node.name == name);
+    let shards = [["query-operator-0", "query-operator-1"], ["query-0-0", "query-0-1"]];
+    let copies = shards.into_iter().find(|copies| copies.iter().any(|name| has(&hosts[2], name))).unwrap();
+    let waiting = copies.map(|name| {
+        let host = hosts.iter().position(|host| has(host, name)).unwrap();
         hosts[host].signal(&[name], Signal::STOP);
         (host, name)
     });
