@@ -80,6 +80,9 @@ A third run shared its cores with two suites of tests, got under one, and fell 1
 
 At first a zone's loss took over 1 s. A reader whose copy did not answer asked the others only every 270 ms, so each hop added that. It now asks as often as without slack, and goes on expecting an answer for longer. The two were changed together. With 200 ms the test holds without the first, so no test guards that one.
 
+**With a large backlog** those bounds failed. In the simulation's cramped sizes, the half second of writes that a failover leaves is a storm. Standbys upstream of one that had just been turned to did not know that they were needed, and rested.
+A standby that is read now wakes a copy that says that it is busy. That took a zone's loss there from 1,588 to 739 ms, and a paused leader from 836 to 689.
+
 ## What is left
 - **The start.** Nodes come up over some seconds. A reader takes the copy that is there, and returns to its own when that is. The log's line says `why="returns"`. Waiting for the first copy would slow every restart beside a dead host.
 - **The load.** On the real hosts a log server was found slow once in `ledger`'s first load, and once in `freight`'s. First copies also fell over half a second behind their standbys there, and were left a few hundred times. Neither was traced.

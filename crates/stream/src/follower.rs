@@ -346,8 +346,13 @@ impl Follower {
         self.last_frame = Instant::START + (now - Instant::START).saturating_sub(self.route.stalled_for());
     }
 
-    /// The copy being read has said that it is busy.
-    pub(crate) fn on_busy(&mut self, now: Instant) {
+    /// The copy being read has said that it is busy. It may be resting, as it cannot know that this standby is being read.
+    pub(crate) fn on_busy(&mut self, io: &mut dyn Io) {
+        let now = io.now();
+        if self.standby && self.read_since.is_some() {
+            let link = self.link(io, self.current);
+            io.send(link, &Request::Wake);
+        }
         (self.busy_until, self.short_timeout_until) = (now + BUSY_LASTS + self.slack, Instant::START);
         self.copies[self.current].unanswered_since.iter_mut().for_each(|since| *since = now);
     }

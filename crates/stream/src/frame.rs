@@ -55,7 +55,7 @@ pub(crate) enum Request {
     Mute(bool),
     /// End the subscription, and say so.
     Unsubscribe,
-    /// Another copy does not answer, so work as if this reader had subscribed.
+    /// Somebody waits for this copy, so work as if this reader had subscribed.
     Wake,
 }
 

@@ -379,7 +379,7 @@ impl Inlet {
             }
             _ if self.followers[input].is_unsubscribing(copy) => return Ok(()),
             Frame::Busy => {
-                self.followers[input].on_busy(io.now());
+                self.followers[input].on_busy(io);
                 return Ok(());
             }
             Frame::Lineage(epoch, lineage) => {
