@@ -31,7 +31,7 @@ def settled(cluster: Cluster, relation: str) -> list[tuple[Any, ...]]:
     return rows(cluster, relation)
 
 
-def logged(cluster: Cluster) -> list[Any]:
+def logged(cluster: Cluster, after: int = 0) -> list[Any]:
     """The transactions in the source's log."""
-    with cluster.open("operator", "GET", "/v1/sources/db/transactions?after=0&limit=100000") as response:
+    with cluster.open("operator", "GET", f"/v1/sources/db/transactions?after={after}&limit=100000") as response:
         return [json.loads(line) for line in response.read().splitlines()]

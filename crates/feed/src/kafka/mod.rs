@@ -8,7 +8,7 @@
 //! is one commit, so subscribers do not see old history replayed.
 //!
 //! To a source that is `alone`, a commit ends at every boundary. Only within one partition can all be found, so there a feed of
-//! several stops at a transaction.
+//! several stops at a transaction. A snapshot that nobody asked for ends where the source left off, and so skips no state.
 //!
 //! Partitions interleave differently each time that they are read, so a feed cannot repeat a commit of which the source has
 //! a part. Its first commit then reaches to where the topics end when it starts, which is beyond any such part.
@@ -61,6 +61,9 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(3);
 const LONG_ABSENCE: Duration = Duration::from_secs(6);
 /// What an operator can always do about a feed that has stopped.
 const RESNAPSHOT: &str = "run the feed once with --resnapshot";
+/// Why a feed stops that cannot end a snapshot where its source left off.
+const SKIPS_STATES: &str =
+    "it cannot end where the feed left off, and could skip states of this source, which is `alone`. To allow that";
 
 /// What to copy, and from where.
 pub struct Options {
@@ -139,6 +142,8 @@ struct Feed<'a> {
     has_fresh_rows: bool,
     /// Whether it has looked for every boundary since its latest commit, as the source was `alone` then.
     is_alone: bool,
+    /// Where the open snapshot must end, if the source is to have every state from there on. Later records are read again.
+    limit: Option<Offsets>,
     /// What has been read, and not yet given to the sink.
     boundaries: Boundaries<Content>,
     /// How far the sink has been given the topics, committed or not.
@@ -173,6 +178,7 @@ impl<'a> Feed<'a> {
         let topics = Topic::map_all(relations, options)?;
         let brokers = Brokers::connect(options)?;
         let mut given = Checkpoint::new(brokers.cluster_id()?, &topics);
+        let mut limit = None;
         let (is_snapshot, unasked) = match attempts.choose_start(sink, &brokers, &topics, &given)? {
             Start::Resumed(stored) => {
                 given = stored;
@@ -181,6 +187,9 @@ impl<'a> Feed<'a> {
             Start::Snapshot(unasked) => {
                 if let Some(why) = &unasked {
                     tracing::warn!("taking a snapshot, unless records have expired: {why}");
+                    if sink.is_alone()? {
+                        limit = Some(resume::left_off(sink, &brokers, &topics, &given, why)?);
+                    }
                 }
                 topics.keys().try_for_each(|name| given.update(name, brokers.describe(name)?))?;
                 (true, unasked)
@@ -198,7 +207,8 @@ impl<'a> Feed<'a> {
                 if is_snapshot {
                     given.advance(&partition, kept.start);
                 }
-                needed.insert(partition, kept.end);
+                let end = limit.as_ref().map_or(kept.end, |limit| offset_in(limit, &partition));
+                needed.insert(partition, end);
             }
         }
         // This comes after all that can fail, as another attempt must find the checkpoint, and check it again.
@@ -209,8 +219,8 @@ impl<'a> Feed<'a> {
         }
         let boundaries = Boundaries::new(given.offsets(), needed, options.split_transactions);
         let (skip_bad_rows, renewals, now) = (options.skip_bad_rows, BTreeMap::new(), Instant::now());
-        let (has_fresh_rows, is_alone) = (options.resnapshot, !is_snapshot && sink.is_alone()?);
-        if is_alone && sink.is_held() {
+        let (has_fresh_rows, is_alone) = (options.resnapshot, limit.is_some() || !is_snapshot && sink.is_alone()?);
+        if is_alone && !is_snapshot && sink.is_held() {
             tracing::warn!("the source has part of a change, so all that the topics have now becomes one write");
         }
         Ok(Feed {
@@ -221,6 +231,7 @@ impl<'a> Feed<'a> {
             skip_bad_rows,
             has_fresh_rows,
             is_alone,
+            limit,
             boundaries,
             given,
             renewals,
@@ -235,8 +246,8 @@ impl<'a> Feed<'a> {
         loop {
             let mut offsets = self.given.offsets();
             offsets.extend(self.boundaries.read().clone());
-            let reader = self.brokers.read(&offsets)?;
-            while self.given.offsets().len() == offsets.len() {
+            let (reader, had_limit) = (self.brokers.read(&offsets)?, self.limit.is_some());
+            while self.given.offsets().len() == offsets.len() && self.limit.is_some() == had_limit {
                 self.step(&reader)?;
             }
         }
@@ -409,20 +420,29 @@ impl<'a> Feed<'a> {
         Ok(())
     }
 
-    fn apply(&mut self, Batch { records, ends, may_lack_records }: Batch<Content>) -> Result<()> {
-        if self.is_alone && may_lack_records {
+    fn apply(&mut self, Batch { mut records, mut ends, may_lack_records }: Batch<Content>) -> Result<()> {
+        if let Some(limit) = &self.limit {
+            ensure!(
+                self.boundaries.is_boundary(limit),
+                "the source needs a snapshot, but Kafka has compacted records away, so {SKIPS_STATES}, {RESNAPSHOT}"
+            );
+            records.retain(|record| record.offset < offset_in(limit, &record.partition));
+            ends.iter_mut().for_each(|(partition, end)| *end = offset_in(limit, partition).min(*end));
+        }
+        let is_alone = self.is_alone && self.limit.is_none();
+        if is_alone && may_lack_records {
             tracing::warn!(
                 "Kafka has compacted records away before the feed read them, so all that the topics have now becomes one \
                  write. To see every state, make `min.compaction.lag.ms` longer than the feed is ever behind"
             );
         }
         for Record { partition, offset, transaction_end, content } in records {
-            if self.is_alone {
+            if is_alone {
                 // The marker that ends a transaction may lie just before.
                 self.given.advance(&partition, offset);
                 self.commit_at_boundary()?;
             }
-            if let Some(end) = transaction_end {
+            if let Some(end) = transaction_end.filter(|_| self.limit.is_none()) {
                 ensure!(
                     self.given.offsets().len() == 1,
                     "{partition}, offset {offset}: this record is of a transaction, and Kafka does not tell which records \
@@ -510,6 +530,10 @@ impl<'a> Feed<'a> {
         if is_snapshot {
             tracing::info!(position = self.sink.flush()?, "the snapshot is written");
             self.attempts.note_snapshot_written();
+            if self.limit.take().is_some() {
+                let splits_transactions = self.boundaries.splits_transactions;
+                self.boundaries = Boundaries::new(self.given.offsets(), Offsets::new(), splits_transactions);
+            }
             self.is_alone = self.sink.is_alone()?;
         }
         Ok(())

@@ -12,9 +12,10 @@ use anyhow::{Error, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    RESNAPSHOT,
+    RESNAPSHOT, SKIPS_STATES,
+    boundary::Offsets,
     checkpoint::Checkpoint,
-    consumer::Brokers,
+    consumer::{Brokers, Unanswered},
     continuity::{self, Unproven},
     topic::Topic,
 };
@@ -64,6 +65,30 @@ pub(super) fn restart(sink: &mut Sink, is_unasked: bool) {
     if is_unasked {
         sink.set_checkpoint_of_parts(UNASKED.into());
     }
+}
+
+/// Where the source left off, for a snapshot that is taken for this reason. It fails unless that is a place in these topics.
+pub(super) fn left_off(
+    sink: &Sink,
+    brokers: &Brokers,
+    topics: &BTreeMap<String, Topic>,
+    unread: &Checkpoint,
+    why: &Error,
+) -> Result<Offsets> {
+    let find = || {
+        let stored = unread.resumed(sink.checkpoint().unwrap_or_default())?;
+        for name in topics.keys() {
+            let known = stored.topic(name);
+            continuity::check(brokers, name, known, &brokers.describe(name)?, None)?;
+            let kept = continuity::check_offsets(brokers, name, &known.offsets)?;
+            continuity::check_history(brokers, name, known, &kept)?;
+        }
+        Ok(stored.offsets())
+    };
+    find().map_err(|error: Error| match error.is::<Unanswered>() {
+        true => error,
+        false => anyhow!("{why}. That needs a snapshot, but {SKIPS_STATES}, {RESNAPSHOT}"),
+    })
 }
 
 impl Attempts {
