@@ -1,5 +1,7 @@
 # Bug 1049: a document was parsed again for each row that joined it
 
+**Open.** A fix was tried and undone.
+
 **Found by** an independent test of the language.
 
 **How it showed.** `placed(v, r) :- account(a, d), vm(a, v), r = json_text(d, "/Region")`, with one document of 400 kB. A write of 10,000 machines took 700 million units of work, and a query with that rule failed for `work`.
@@ -10,14 +12,17 @@
 
 1. Reuse the last result while the bindings have the same document. The work would then depend on the order of rows and on the batches, which differ between copies. Accounts that alternate would defeat it.
 2. Parse every document of the atom into a relation. A query that looks at one document of a public view would copy them all.
-3. **The same, but only the documents that a join from scratch reaches.** **Taken,** as a rewrite in the engine's planner, so plans and workers' keys are as they were.
+3. **The same, but only the documents that a join from scratch reaches.** **Tried,** as a rewrite in the engine's planner (98ae0b14 and 1e341311).
 
-`#documents` has the rows of the atom that the literals before the parse lead to. It is left out if the join begins at that atom. `#parsed` has all that follows from such a row alone: members, elements, and any part of an expression that needs no other atom.
-A rule is rewritten only if another positive atom has a variable that the document's atom lacks.
+`#documents` had the rows of the atom that the literals before the parse lead to. `#parsed` had all that follows from such a row alone: members, elements, and any part of an expression that needs no other atom.
+It mended this case and [1050](bug-1050-elements-were-paired-with-every-row.md).
 
-**The cost.** One or two more tables for such a rule, with a row for each document or element. If a pointer comes from another atom, the parsed document itself is kept, which is somewhat larger than its text.
-A malformed value is counted once for its document, and not for each row that joins it.
+**Why it was undone.** It multiplied the arrays of a document ([1300](bug-1300-two-arrays-of-a-document-were-multiplied.md)), and let one tenant fail a program for all ([1301](bug-1301-a-common-document-let-a-tenant-fail-a-program.md)).
+Both were worse than this bug, which the rule's author can avoid by taking the values out into a relation first.
 
-**What is left.** The rewrite passes over a rule of more than 160 terms, a document that is made of the columns of two atoms, and a query that reaches its document by way of another public view. The rest of that rule would search the view by another key, and might copy more of it.
+A narrower rewrite, of one array at a time and only where the tenant's column is kept, would mend those two. But any such rewrite stores rows that 0.8.0 did not store: one for each document or element, however few of them are joined.
+They count towards a tenant's quota and a program's memory, and the planner knows no sizes. So a rule that is served today could fail after the upgrade.
 
-**The tests.** `tests/system/language/test_a_rule_parses_a_document_once_however_many_rows_join_it.py`, and `crates/engine/tests/delta/documents.rs`, which counts the work of seven rules, and has a planted bug.
+**What is left to try.** To parse each distinct document once within a step, and to store nothing beyond it. Its work must be counted alike in all copies, as under 1.
+
+**The test.** `tests/system/language/test_a_rule_parses_a_document_once_however_many_rows_join_it.py`, which is expected to fail.

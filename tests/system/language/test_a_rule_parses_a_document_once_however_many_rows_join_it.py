@@ -28,7 +28,7 @@ MACHINES = 10_000
 @pytest.mark.slow
 @pytest.mark.parametrize(
     "trigger",
-    [pytest.param(True, marks=pytest.mark.bug(1049)), False],
+    [pytest.param(True, marks=pytest.mark.known_issue(1049, match="units of work")), False],
     ids=["trigger", "control"],
 )
 def test_a_rule_parses_a_document_once_however_many_rows_join_it(trigger):

@@ -18,7 +18,7 @@ INSTANCES = [f"i-{n:08}" for n in range(5000)]
 
 @pytest.mark.parametrize(
     "trigger",
-    [pytest.param(True, marks=pytest.mark.bug(1050)), False],
+    [pytest.param(True, marks=pytest.mark.known_issue(1050, match="a join of 5,000")), False],
     ids=["trigger", "control"],
 )
 def test_the_elements_of_an_array_are_joined_by_their_key(trigger):

@@ -321,7 +321,12 @@ impl<'a, 'i> Planner<'a, 'i> {
                 .map(|((id, _), _)| id)
                 .collect(),
         };
-        let origin = |id: RelationId| Origin::of(&plan.relations[id.0], public.contains(&id), stratum.contains(&id));
+        let origin = |relation: RelationId| match plan.relations[relation.0].input {
+            true if public.contains(&relation) => Origin::Public,
+            true => Origin::Input,
+            false if stratum.contains(&relation) => Origin::Recursive,
+            false => Origin::Derived,
+        };
         rule.body.iter().map(|literal| literal.atom().map(|atom| origin(atom.relation))).collect()
     }
 

@@ -7,7 +7,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use cutwater_plan::{Atom, Expression, Fold, Length, Literal, Range, Relation, RelationId, Rule, Term, Test, Variable};
+use cutwater_plan::{Atom, Expression, Fold, Length, Literal, Range, RelationId, Rule, Term, Test, Variable};
 
 use crate::{
     budget::{Meter, Metered},
@@ -32,18 +32,6 @@ pub(crate) enum Origin {
     Input,
     Derived,
     Recursive,
-}
-
-impl Origin {
-    /// That of a relation, which may be a public view, or of the rule's own stratum.
-    pub fn of(relation: &Relation, is_public: bool, is_recursive: bool) -> Origin {
-        match relation.input {
-            true if is_public => Origin::Public,
-            true => Origin::Input,
-            false if is_recursive => Origin::Recursive,
-            false => Origin::Derived,
-        }
-    }
 }
 
 /// How good a literal is to take next, in ascending order.

@@ -6,7 +6,6 @@ mod budgets;
 mod copies;
 mod costs;
 mod division;
-mod documents;
 mod exactness;
 mod fewest_steps;
 mod groups;

@@ -1,14 +1,12 @@
 //! Rewrites a plan with intermediate relations, where those save a join from repeating work.
 //!
-//! A join materializes nothing between its atoms, which is why a step needs so little memory. Four shapes need more:
-//! - A join of `documents` with many rows, for each of which one would be parsed again.
+//! A join materializes nothing between its atoms, which is why a step needs so little memory. Three shapes need more:
 //! - A search by a `computed` key, which could otherwise run in one direction only.
 //! - A recursive atom with a `_`, and a chain of atoms that drops a variable half way. Both get a `projection`.
 //!
 //! The relations of the plan keep their numbers and their rows.
 
 mod computed;
-mod documents;
 mod projection;
 
 use std::collections::{BTreeSet, HashMap};
@@ -71,7 +69,6 @@ impl Rewriter<'_> {
 
     /// Adds a rule to the current stratum.
     fn add_rule(&mut self, mut rule: Rule) -> Metered {
-        self.extract_documents(&mut rule)?;
         self.project_intermediates(&mut rule)?;
         self.project_wildcards(&mut rule)?;
         self.rules.push(rule);
@@ -92,15 +89,13 @@ impl Rewriter<'_> {
         self.relations.push(Relation::internal(format!("{owner}#{purpose}{}", relation.0), columns.collect()));
 
         let head = Atom { relation, terms: kept.iter().copied().map(Term::Variable).collect() };
-        let mut part =
-            Rule { head: head.clone(), body, variables: rule.variables.clone(), origin: rule.origin.clone() };
+        let part = Rule { head: head.clone(), body, variables: rule.variables.clone(), origin: rule.origin.clone() };
         self.meter.spend(size(rule) + rule.variables.len())?;
         self.meter.grow(Size::of_bytes(part.bytes() + kept.len() * size_of::<Column>()))?;
         if part.body.iter().any(|literal| self.is_recursive(literal)) {
             self.members.insert(relation);
             self.add_rule(part)?;
         } else {
-            self.extract_documents(&mut part)?;
             self.strata.push(Stratum { relations: vec![relation], rules: vec![part], recursive: false });
         }
         Ok(head)
