@@ -22,6 +22,7 @@ Both were worse than this bug, which the rule's author can avoid by taking the v
 
 A narrower rewrite, of one array at a time and only where the tenant's column is kept, would mend those two. But any such rewrite stores rows that 0.8.0 did not store: one for each document or element, however few of them are joined.
 They count towards a tenant's quota and a program's memory, and the planner knows no sizes. So a rule that is served today could fail after the upgrade.
+One did: with 20 pages of 100,000 numbers in a single array, of which one is joined, a program of 32 MiB answered on 0.8.0, and did not with the rewrite.
 
 **What is left to try.** To parse each distinct document once within a step, and to store nothing beyond it. Its work must be counted alike in all copies, as under 1.
 

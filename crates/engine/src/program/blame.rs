@@ -7,7 +7,10 @@ use std::{
     sync::Arc,
 };
 
-use cutwater_plan::{Literal, Plan, preserved::Preserved};
+use cutwater_plan::{
+    Literal, Plan, RelationId, Rule, Term,
+    preserved::{Analysis, Prefilters, Preserved},
+};
 use cutwater_rows::Owner;
 use cutwater_store::table::Table;
 
@@ -16,6 +19,32 @@ use crate::{budget::Limit, eval::store::TableId};
 
 /// About so many rows of each table are looked at.
 const SAMPLED_ROWS: usize = 1 << 12;
+
+/// The tenants' columns in a rewritten plan, from those that it had before relations were added to it.
+pub(super) fn tenant_columns(plan: &Plan, first_added: RelationId, before: &Preserved) -> Preserved {
+    if before.is_empty() {
+        return Preserved::new();
+    }
+    let follow = |prefilters| Analysis::with(plan, prefilters).follow(before.clone());
+    follow(Prefilters::Preserve).or_else(|_| follow(Prefilters::MayDrop)).unwrap_or_else(|_| {
+        // An added relation has dropped the tenant, as a semijoin with `finding(_, c)` does. The others keep theirs.
+        let rules = plan.strata.iter().flat_map(|it| &it.rules).filter(|rule| rule.head.relation >= first_added);
+        let mut columns = before.clone();
+        while let Some((relation, column)) = rules.clone().find_map(|rule| new_column(rule, &columns)) {
+            columns.insert(relation, column);
+        }
+        columns
+    })
+}
+
+/// The column of its head into which a rule copies a tenant, unless the head has one already.
+fn new_column(rule: &Rule, columns: &Preserved) -> Option<(RelationId, usize)> {
+    let head = Some(&rule.head).filter(|head| !columns.contains_key(&head.relation))?;
+    let atoms = rule.body.iter().filter_map(Literal::atom);
+    let tenants = atoms.filter_map(|atom| Some(&atom.terms[*columns.get(&atom.relation)?]));
+    let mut variables = tenants.filter(|term| matches!(term, Term::Variable(_)));
+    Some((head.relation, variables.find_map(|tenant| head.terms.iter().position(|term| term == tenant))?))
+}
 
 /// Where the tenants are in a program's tables.
 #[derive(Default)]

@@ -19,11 +19,7 @@ pub(crate) mod ranked;
 
 use std::{borrow::Cow, collections::VecDeque, ops::Range, sync::Arc};
 
-use cutwater_plan::{
-    Plan, RelationId,
-    preserved::{Analysis, Prefilters, Preserved},
-    profile::Profile,
-};
+use cutwater_plan::{Plan, RelationId, preserved::Preserved, profile::Profile};
 use cutwater_rows::{Changes, ChangesBuilder, Chunk};
 use cutwater_store::{
     parallel::{Parallelism, parallel_map},
@@ -141,13 +137,8 @@ impl DeltaRules {
     fn with_symbols(plan: &Plan, tenants: &Preserved, parallelism: Parallelism, symbols: Symbols) -> DeltaRules {
         let mut context = Context { symbols, parallelism, is_program: true, ..Context::default() };
         let mut loaders = Vec::new();
-        let plan = &rewrite(plan, None);
-        let tenants = &if tenants.is_empty() {
-            Preserved::new()
-        } else {
-            let follow = |prefilters| Analysis::with(plan, prefilters).follow(tenants.clone());
-            follow(Prefilters::Preserve).or_else(|_| follow(Prefilters::MayDrop)).unwrap_or_else(|_| tenants.clone())
-        };
+        let (first_added, plan) = (RelationId(plan.relations.len()), &rewrite(plan, None));
+        let tenants = &blame::tenant_columns(plan, first_added, tenants);
         let derived = planner::compile_with_tenants(
             (plan, tenants),
             Inputs::Program(&mut loaders),
