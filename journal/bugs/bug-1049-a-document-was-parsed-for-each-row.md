@@ -18,7 +18,8 @@
 It mended this case and [1050](bug-1050-elements-were-paired-with-every-row.md).
 
 **Why it was undone.** It multiplied the arrays of a document ([1300](bug-1300-two-arrays-of-a-document-were-multiplied.md)), and let one tenant fail a program for all ([1301](bug-1301-a-common-document-let-a-tenant-fail-a-program.md)).
-Both were worse than this bug, which the rule's author can avoid by taking the values out into a relation first.
+It also made a query pay for a new index ([1302](bug-1302-a-rule-with-a-document-paid-for-a-public-index.md)).
+The first two were worse than this bug, which the rule's author can avoid by taking the values out into a relation first.
 
 A narrower rewrite, of one array at a time and only where the tenant's column is kept, would mend those two. But any such rewrite stores rows that 0.8.0 did not store: one for each document or element, however few of them are joined.
 They count towards a tenant's quota and a program's memory, and the planner knows no sizes. So a rule that is served today could fail after the upgrade.
