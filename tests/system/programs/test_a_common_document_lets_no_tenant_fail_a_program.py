@@ -9,8 +9,10 @@ from harness.steps import read, status
 
 DECLARATIONS = """.decl page(t: symbol, d: json) .decl vm(t: symbol, v: number)
     .decl finding(t: symbol, cve: number) .decl advisory(cve: number, d: json)\n"""
-RULES = """.input page, vm, finding, advisory .decl o(t: symbol, v: number, u: number, g: number) .decl sev(t: symbol, s: symbol) .output o, sev
-    o(t, v, u, g) :- page(t, d), vm(t, v), u = json_number(json_each(d, "/U"), ""), g = json_number(json_each(d, "/G"), "").
+RULES = """.input page, vm, finding, advisory .decl o(t: symbol, v: number, u: number, g: number)
+    .decl sev(t: symbol, s: symbol) .output o, sev
+    o(t, v, u, g) :- page(t, d), vm(t, v), u = json_number(json_each(d, "/U"), ""),
+        g = json_number(json_each(d, "/G"), "").
     sev(t, s) :- finding(t, c), advisory(c, d), s = %s."""
 NETWORK = """sources.s.schema = "s.dl"
     programs.p = { rules = "p.dl", inputs = "s.*", memory = "32MiB", tenant_turn = "60s" }

@@ -1,6 +1,7 @@
 """Only the tenant at fault waits, also if the planner has given another rule an intermediate relation without a tenant.
 
-The trigger's has the common `affects` and `exploited`, as far as any tenant has the finding. The rows of `bad` go into that of `o`.
+In the trigger, that of `sev` has the findings of any tenant that are exploited.
+The rows of `bad` outgrow the memory in that of `o`.
 """
 
 import pytest
