@@ -11,6 +11,7 @@
 //!    on first, so after a stop of all, no set goes on while another is behind. A server that has moved since is not dialed, so the
 //!    word of its host, a [`Succession`], stands in for its answer.
 //! 3. In that case the cut log's servers also hear [every host](super::witnesses), and must have the latest cut that any has seen.
+//!    Each knows the hosts from its own catalog, so those with the latest go on first. `tests/roster_model.rs` searches that.
 //! 4. And each log must have the writes that [the gateways have confirmed](super::confirmed), which no cut may have named yet. For
 //!    another set, two of the cut log's servers first [summon every host](super::summons).
 //!
@@ -98,7 +99,7 @@ pub(crate) enum Obstacle {
     Unheard(BTreeSet<NodeId>),
     /// These hosts have yet to say which cuts they have seen, and which writes they have confirmed.
     UnheardHosts(Vec<String>),
-    /// The hosts of these have yet to get a catalog with all the logs of their set.
+    /// The hosts of these have yet to get a catalog with all the logs of their set, or with all the hosts that a mate may know.
     OldCatalogs(BTreeSet<NodeId>),
     /// A host that it does not know of may yet dial.
     Listening,
@@ -264,8 +265,16 @@ impl<'a> RollCall<'a> {
         match hosts.unheard(cut_servers.iter().all(|&server| self.is_sealed(Publisher::Cuts, server))) {
             unheard if !unheard.is_empty() => Err(Obstacle::UnheardHosts(unheard)),
             _ if hosts.is_listening() => Err(Obstacle::Listening),
+            _ if self.is_behind_a_starting_mate(cut_servers) => Err(Obstacle::OldCatalogs([self.me].into())),
             _ => Ok(()),
         }
+    }
+
+    /// Such a mate may wait for a host that this server does not know, and the other sets go on by the word of either.
+    /// It need not get that catalog, which its host may be unable to fetch or to save: it is enough that the mate goes on.
+    fn is_behind_a_starting_mate(&self, cut_servers: &[NodeId]) -> bool {
+        let own = self.answers[&self.me].testimony.catalog;
+        self.heard(cut_servers).any(|(_, it)| it.stage == Stage::Starting && it.testimony.catalog > own)
     }
 
     /// Only its own logs stand still, so that what their servers have last said of them can be held against a write.
@@ -446,6 +455,40 @@ mod tests {
     use cutwater_protocol::{BranchId, LogEnd};
 
     use super::*;
+
+    /// Bug 1291.
+    #[test]
+    fn a_server_of_the_cut_log_goes_on_only_after_a_mate_with_a_later_catalog() {
+        let set = [0, 1, 2].map(NodeId);
+        let logs = (&[(Publisher::Cuts, set.to_vec())].into(), &[Publisher::Cuts].into());
+        let (damaged, known, history, branched, hosts, confirmed) = Default::default();
+        let cut = SeenCut { epoch: Default::default(), time: 0, cut: Cut(1), branch: None };
+        let check = |catalogs: [u64; 3], stages: [Stage; 3]| {
+            let testimonies = catalogs.map(|catalog| Testimony { catalog, ..Testimony::default() });
+            let answer = |at: usize| Answer {
+                folder: FolderId(at as _),
+                seal: Seal::Intact,
+                damaged: &damaged,
+                incarnation: Incarnation(0),
+                stage: stages[at],
+                has_first_tenure: false,
+                branched: &branched,
+                last_tenure: None,
+                known: &known,
+                history: &history,
+                holdings: Holdings { cut: Some(cut), catalog: 2, has_parked_logs: false },
+                testimony: &testimonies[at],
+                unheard_hosts: &[],
+            };
+            let answers = set.into_iter().zip([0, 1, 2].map(answer)).collect();
+            RollCall::new(set[0], set.into(), logs, answers, Some(&hosts), &confirmed).check()
+        };
+        let waits = Err(Obstacle::OldCatalogs([set[0]].into()));
+        assert_eq!(check([1, 2, 2], [Stage::Starting; 3]), waits);
+        assert_eq!(check([1, 1, 2], [Stage::Starting; 3]), waits);
+        assert_eq!(check([1, 1, 2], [Stage::Starting, Stage::Starting, Stage::CatchingUp]), Ok(()));
+        assert_eq!(check([2, 1, 2], [Stage::Starting; 3]), Ok(()));
+    }
 
     #[test]
     fn a_folder_of_an_earlier_format_is_outdated_once_a_mate_has_an_entry_in_their_branch() {
