@@ -26,6 +26,8 @@ Where only distance delays the cuts of a loaded cluster, this adds up to 150 ms 
 **No gain has been timed.** The last step, of one cut and not two, has run only in the simulation and beside faults. With the first two, the real hosts took 14 cuts a second for `ledger`, 22 for the reference and 69 for `freight`, in single runs on far worse machines.
 So `freight`'s wait is mostly not on the way from a cut to the evaluators, which is all that this rule sees; that is inferred. On four shared cores `ledger` at 0.1 kept its 27 cuts a second.
 
+The [later runs](twelve-hosts.md#what-stands-in-the-way) on real hosts show no gain of it either.
+
 ## Not built
 - **Going by the slowest tenant.** After a wide storm the evaluators have their views seconds before their tenants have the diffs. But one costly query in most shards would then slow all.
 - **A quicker reaction.** The rule needs three reports, so it misses a short storm. A pace that leapt in one would still be slow for seconds after it.

@@ -15,3 +15,16 @@
 | cores | 12.6, 13.4, 12.8 | 13.3, 13.1, 13.7 |
 
 The ranges overlap, so these runs show neither a gain nor a loss. Later fixes have not been timed.
+
+## The changes for speed
+Three independent tests read those changes, and tried them on real processes for about half an hour each.
+
+| what | found |
+|---|---|
+| shared connections, the roll call and losses of power, with a checker of its own over 420,000 diffs | 1274 |
+| lent windows, the creeping time, the Kafka feed and placement | 1290, which a fix had made, and 1291, which 0.8.0 has |
+| evaluators, the rewriting of documents, large steps and catalogs | 1300 to 1302, all made by the rewriting, which was undone |
+
+The fixes of 1290, 1291 and 1301, and the waking of standbys, have had no such test. Nor have the slack and the pace by themselves.
+
+**Leads.** The simulation's seed 1060222 with `--hosts --log-moves` stalled at 3f4c06e3, after a log server had been given another cluster's folder. The hunts `changes.py` at seed 1282 and `record.py` at seed 1286 failed, and both looked like mistakes of the checkers.

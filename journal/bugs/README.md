@@ -653,3 +653,10 @@ Each entry says how the bug showed, who found it, what caused it, how it was fix
 - [Bug 1255: an image was renewed only after it had been lost](bug-1255-an-image-was-renewed-after-it-was-lost.md)
 - [Bug 1260: a reader asked for a forgotten query for good](bug-1260-a-reader-asked-for-a-forgotten-query-for-good.md)
 - [Bug 1270: a test read the diff that it waited to lose](bug-1270-a-test-read-the-diff-that-it-waited-to-lose.md)
+- [Bug 1273: the cut log is blamed for a moment (open)](bug-1273-the-cut-log-is-blamed-for-a-moment.md)
+- [Bug 1274: streams that wait their turn begin again (open)](bug-1274-streams-that-wait-their-turn-begin-again.md)
+- [Bug 1290: a snapshot skipped states of a source that is `alone`](bug-1290-a-snapshot-skipped-states-of-an-alone-source.md)
+- [Bug 1291: a source went on by the word of a server that did not know a host](bug-1291-a-host-that-one-folder-lacks.md)
+- [Bug 1300: two arrays of a document were multiplied](bug-1300-two-arrays-of-a-document-were-multiplied.md)
+- [Bug 1301: a common document let one tenant fail a program for all](bug-1301-a-common-document-let-a-tenant-fail-a-program.md)
+- [Bug 1302: a rule with a document paid for a public index](bug-1302-a-rule-with-a-document-paid-for-a-public-index.md)
