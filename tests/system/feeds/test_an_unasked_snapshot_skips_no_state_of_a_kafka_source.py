@@ -1,10 +1,11 @@
 """A snapshot that a Kafka feed takes by itself skips no state of a source that is `alone`, or the feed stops (F14)."""
 
 import json
+import threading
 
 import pytest
 from harness import Cluster, eventually, network, rows, wait_for
-from harness.kafka import TRANSACTIONAL, Kafka, KafkaFeed
+from harness.kafka import FETCH, TRANSACTIONAL, Kafka, KafkaFeed
 from harness.source_db import logged
 from harness.steps import run
 
@@ -134,3 +135,49 @@ def test_compaction_stops_no_snapshot_of_a_source_that_had_all_records():
         kafka.logs[0][0] = b""
         with KafkaFeed(cluster, "--null", "item.state=3") as feed:
             feed.await_rows(cluster, "item", [(1, 3)])
+
+
+def test_a_feed_stops_if_its_source_becomes_alone_between_the_parts_of_its_snapshot(monkeypatch):
+    """The answer to a part tells the feed so. Kafka serves no record until the `apply` has returned."""
+    kafka, relation, is_served = topic("1"), "item(id: number, state: symbol)", threading.Event()
+    answer = kafka.answer
+
+    def answer_when_served(broker, kind, body):
+        assert kind != FETCH or is_served.wait(120)
+        return answer(broker, kind, body)
+
+    with Cluster(network(relation)) as cluster:
+        with KafkaFeed(cluster, "--null", "item.state=a") as feed:
+            feed.await_rows(cluster, "item", [(1, "1")])
+        for number in range(2, 100):
+            kafka.send(None, {"id": number, "state": "x" * 200_000})
+        monkeypatch.setattr(kafka, "answer", answer_when_served)
+
+        with KafkaFeed(cluster, "--null", "item.state=b") as feed:
+            eventually(lambda: "taking a snapshot" in feed.log())
+            cluster.define(alone(relation))
+            run(cluster, "apply", cluster.folder / "network.toml")
+            for state in "2", "3":
+                kafka.send(None, {"id": 1, "state": state})
+            is_served.set()
+
+            assert wait_for(feed.has_stopped, 60) and "could skip states" in feed.error()
+        assert rows(cluster, "item") == [(1, "1")]
+
+
+def test_a_restore_to_before_the_first_snapshot_gives_what_a_new_feed_would():
+    kafka = topic(1)
+    with Cluster(alone()) as cluster:
+        run(cluster, "backup", cluster.folder / "backup")
+        with KafkaFeed(cluster) as feed:
+            for state in 2, 3:
+                kafka.send(None, {"id": 1, "state": state})
+                feed.await_rows(cluster, "item", [(1, state)])
+
+            cluster.restore(cluster.folder / "backup")
+
+            feed.await_rows(cluster, "item", [(1, 3)])
+            kafka.send(None, {"id": 1, "state": 4})
+            kafka.send(None, {"id": 1, "state": 5})
+            feed.await_rows(cluster, "item", [(1, 5)])
+            assert states(cluster) == [[3], [4], [5]]

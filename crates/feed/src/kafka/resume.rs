@@ -59,6 +59,11 @@ pub(super) fn is_snapshot(sink: &Sink) -> bool {
     sink.checkpoint().is_none_or(|text| text == UNASKED)
 }
 
+/// Whether it is within the source's first snapshot, or one that was ordered.
+pub(super) fn may_skip_states(sink: &Sink) -> bool {
+    sink.checkpoint().is_none()
+}
+
 /// Has the sink begin a snapshot.
 pub(super) fn restart(sink: &mut Sink, is_unasked: bool) {
     sink.restart();
