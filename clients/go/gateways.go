@@ -2,6 +2,8 @@ package cutwater
 
 // Which gateway a client uses. A request may rightly take long, and a stream may rightly be quiet, so neither shows that
 // its gateway is out of reach. While one waits, that gateway is asked for /readyz, and is left if only another answers.
+// An upload, a request with a large body, may fill the link that the checks take too. So it stays until its gateway has
+// answered no check for as long as it had lasted before, which is what sending it again would cost.
 
 import (
 	"context"
@@ -14,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,6 +24,8 @@ const (
 	// A wait of so long begins the checks. A healthy stream has an event every second.
 	checkAfter   = 1500 * time.Millisecond
 	checkTimeout = time.Second
+	// The least body of an upload, and the longest silence that one outlasts.
+	uploadBytes, uploadPatience = 256 << 10, 10 * time.Second
 	// So many other gateways are asked at once.
 	rivals = 4
 	// The list of gateways is asked for again when an answer or an event comes this much later, or sooner after a failure.
@@ -128,6 +133,10 @@ func (g *gateways) get(ctx context.Context, address string, header http.Header, 
 	return response.StatusCode == http.StatusOK && (document == nil || json.NewDecoder(response.Body).Decode(document) == nil)
 }
 
+func (g *gateways) isReady(ctx context.Context, gateway string) bool {
+	return g.get(ctx, gateway+"/readyz", http.Header{}, nil)
+}
+
 // firstReady is the first of some gateways to say that it is ready, or "".
 func (g *gateways) firstReady(ctx context.Context, candidates ...string) string {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
@@ -135,7 +144,7 @@ func (g *gateways) firstReady(ctx context.Context, candidates ...string) string 
 	ready := make(chan string, len(candidates))
 	for _, candidate := range candidates {
 		go func() {
-			if g.get(ctx, candidate+"/readyz", http.Header{}, nil) {
+			if g.isReady(ctx, candidate) {
 				ready <- candidate
 			}
 		}()
@@ -156,6 +165,10 @@ type attempt struct {
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	response *http.Response
+	began    time.Time
+	isUpload bool
+	// heard is how long it had lasted when its gateway last answered a check.
+	heard atomic.Int64
 }
 
 func (g *gateways) begin(ctx context.Context, timeout time.Duration) *attempt {
@@ -166,6 +179,7 @@ func (g *gateways) begin(ctx context.Context, timeout time.Duration) *attempt {
 }
 
 func (a *attempt) do(request *http.Request) (err error) {
+	a.began, a.isUpload = time.Now(), request.ContentLength >= uploadBytes
 	defer a.wait()()
 	a.response, err = a.gateways.http.Do(request)
 	if wrapper := (*url.Error)(nil); errors.As(err, &wrapper) {
@@ -208,7 +222,7 @@ func (a *attempt) check(waiting context.Context) {
 	g.mutex.Lock()
 	others := slices.DeleteFunc(slices.Clone(g.known), func(known string) bool { return known == a.gateway })
 	g.mutex.Unlock()
-	if len(others) == 0 || g.firstReady(waiting, a.gateway) != "" {
+	if len(others) == 0 || a.isAnswered(waiting) {
 		return
 	}
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
@@ -216,6 +230,27 @@ func (a *attempt) check(waiting context.Context) {
 		g.mutex.Lock()
 		g.current = other
 		g.mutex.Unlock()
-		a.cancel(errors.New("another gateway answers sooner"))
+		if heard := time.Duration(a.heard.Load()); !a.isUpload || time.Since(a.began)-heard >= min(heard, uploadPatience) {
+			a.cancel(errors.New("another gateway answers sooner"))
+		}
+	}
+}
+
+// isAnswered says whether its gateway passes a check in time. A later answer still shows that it was there.
+func (a *attempt) isAnswered(waiting context.Context) bool {
+	answered := make(chan struct{})
+	go func() {
+		ctx, cancel := context.WithTimeout(waiting, uploadPatience)
+		defer cancel()
+		if a.gateways.isReady(ctx, a.gateway) {
+			a.heard.Store(int64(time.Since(a.began)))
+			close(answered)
+		}
+	}()
+	select {
+	case <-answered:
+		return true
+	case <-time.After(checkTimeout):
+		return false
 	}
 }

@@ -188,7 +188,7 @@ export class Gateways {
       const url = location.startsWith(`${gateway.url}/`) ? location : `${gateway.url}/v1/${call.path}`;
       location = "";
       try {
-        const response = await this.#request(url, call, headers, attempt);
+        const response = await gateway.take(call.body?.text.length ?? 0, this.#request(url, call, headers, attempt));
         location = response.headers.get("location") ?? "";
         if (!response.ok) throw await failure(response, attempt);
         this.#health.noteArrival();

@@ -6,7 +6,9 @@
  * of each zone, all at once. The client moves only if one of those answers well before its own does, and what waited is
  * then sent again there. Each move doubles the lead that the next one needs, so the client cannot flap.
  * A stream waits only while its caller does. One that has yet to be read stays, as no other gateway may still have its
- * events.
+ * events. An upload, a request with a large body, may fill the link that the checks take too. So what waits for its
+ * gateway stays until that has answered no check for as long as the upload had lasted before, which is what sending it
+ * again would cost.
  *
  * A client learns of the other gateways from its own, unless it reaches that by another name, as through a proxy.
  * It asks again when a check shows that a gateway has moved, and now and then while it is in use. An idle client checks
@@ -27,6 +29,9 @@ const MARGIN_RESET_MS = 30_000;
 const ROUND_TRIPS = 3;
 const CANDIDATES_PER_ZONE = 2;
 const CHECK_TIMEOUT_MS = 1000;
+/** The least body of an upload, and the longest silence that one outlasts. */
+const UPLOAD_BYTES = 256 << 10;
+const UPLOAD_PATIENCE_MS = 10_000;
 /** A check shows no token, so its connection is closed after so many, before the gateway would close it. */
 const CHECKS_PER_CONNECTION = 16;
 /** The list of gateways is asked for again after a request that goes well this much later. */
@@ -43,6 +48,10 @@ export class Gateway {
   /** The quickest answer to a check. */
   roundTripMs: number | undefined;
   checks = 0;
+  /** When it last answered one. */
+  heardAt = -Infinity;
+  /** When each upload that is under way began, the oldest first. */
+  readonly uploads: number[] = [];
   /** The requests and streams that use it. */
   readonly attempts = new Set<Use>();
 
@@ -50,6 +59,19 @@ export class Gateway {
 
   get waiting(): Use[] {
     return [...this.attempts].filter(({ isWaiting }) => isWaiting);
+  }
+
+  get mayBeTakingUpload(): boolean {
+    const lastedMs = this.heardAt - (this.uploads[0] ?? Infinity);
+    return performance.now() - this.heardAt < Math.min(lastedMs, UPLOAD_PATIENCE_MS);
+  }
+
+  /** Waits for the answer to a request with a body of this size. */
+  async take<T>(bytes: number, answer: Promise<T>): Promise<T> {
+    if (bytes < UPLOAD_BYTES) return answer;
+    const began = performance.now();
+    this.uploads.push(began);
+    return answer.finally(() => this.uploads.splice(this.uploads.indexOf(began), 1));
   }
 }
 
@@ -191,14 +213,18 @@ export class Health {
 
   async #check(own: Gateway): Promise<void> {
     const marginMs = performance.now() - this.#movedAt < MARGIN_RESET_MS ? this.#marginMs : MARGIN_MS;
-    const ask = (gateway: Gateway) => this.#askIfReady(gateway, CHECK_TIMEOUT_MS + 2 * marginMs);
+    const ask = (gateway: Gateway) =>
+      this.#askIfReady(gateway, (gateway.uploads.length ? UPLOAD_PATIENCE_MS : CHECK_TIMEOUT_MS) + 2 * marginMs);
     const ownAnswer = ask(own);
     if (await firstOf([ownAnswer], (own.roundTripMs ?? 0) * ROUND_TRIPS + marginMs)) return;
     const first = await firstOf([ownAnswer, ...this.#candidates(own).map(ask)], CHECK_TIMEOUT_MS);
     if (!first || (await firstOf([ownAnswer], marginMs))) return;
-    this.#current = first;
-    this.#movedAt = performance.now();
-    this.#marginMs = Math.min(2 * marginMs, MAX_MARGIN_MS);
+    if (this.#current === own) {
+      this.#current = first;
+      this.#movedAt = performance.now();
+      this.#marginMs = Math.min(2 * marginMs, MAX_MARGIN_MS);
+    }
+    if (own.mayBeTakingUpload) return;
     own.waiting.forEach((attempt) => attempt.abort(new Error("another gateway answers sooner")));
   }
 
@@ -223,6 +249,7 @@ export class Health {
     const headers = ++gateway.checks % CHECKS_PER_CONNECTION ? {} : { connection: "close" };
     const { moves } = await this.#get(`${gateway.url}/readyz`, headers, timeoutMs);
     if (gateway === this.#current && moves > this.#movesKnown) void this.#learnAnew(gateway);
+    gateway.heardAt = performance.now();
     gateway.roundTripMs = Math.min(performance.now() - began, gateway.roundTripMs ?? Infinity);
     return gateway;
   }

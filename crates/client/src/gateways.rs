@@ -5,6 +5,8 @@
 //! gateways of each zone, all at once. The client moves only if one of those answers well before its own does, and what
 //! waited is then sent again there. Each move doubles the lead that the next one needs, so the client cannot flap.
 //! A stream waits only while its caller does. One that has yet to be read stays, as no other gateway may still have its events.
+//! An *upload*, a request with a large body, may fill the link that the checks take too. So what waits for its gateway stays
+//! until that has answered no check for as long as the upload had lasted before, which is what sending it again would cost.
 //!
 //! A client learns of the other gateways from its own, unless it reaches that by another name, as through a proxy. It asks
 //! again when a check shows that a gateway has moved, and now and then while it is in use. An idle client checks too, less
@@ -15,7 +17,7 @@ use std::{
     future::pending,
     mem::take,
     sync::{
-        Arc, Mutex, MutexGuard,
+        Arc, Mutex, MutexGuard, Weak,
         atomic::{AtomicU64, Ordering},
     },
     time::{Duration, Instant},
@@ -50,6 +52,9 @@ const ROUND_TRIPS: u32 = 3;
 const CANDIDATES_PER_ZONE: usize = 2;
 /// How long those have to answer.
 const CANDIDATE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The least body of an upload, and the longest silence that one outlasts.
+const UPLOAD_BYTES: usize = 256 << 10;
+const UPLOAD_PATIENCE: Duration = Duration::from_secs(10);
 /// A check shows no token, so its connection is closed after so many, before the gateway would close it.
 const CHECKS_PER_CONNECTION: u32 = 16;
 /// The list of gateways is asked for again after a request that goes well this much later.
@@ -94,6 +99,10 @@ struct Gateway {
     /// The quickest answer to a check.
     round_trip: Option<Duration>,
     checks: u32,
+    /// When it last answered one.
+    heard: Option<Instant>,
+    /// When each upload began, for as long as it lasts.
+    uploads: Vec<Weak<Instant>>,
     /// Tells all who wait for it to give up.
     left: watch::Sender<()>,
 }
@@ -178,6 +187,16 @@ impl Gateways {
         Attempt { url: gateway.url.clone(), index, left: gateway.left.subscribe() }
     }
 
+    /// If the request is an upload, it counts as under way until the result is dropped.
+    pub(crate) fn note_request(&self, attempt: &Attempt, request: &reqwest::Request) -> Option<Arc<Instant>> {
+        request.body()?.as_bytes().filter(|body| body.len() >= UPLOAD_BYTES)?;
+        let uploads = &mut self.lock().gateways[attempt.index].uploads;
+        let began = Arc::new(Instant::now());
+        uploads.retain(|upload| upload.strong_count() > 0);
+        uploads.push(Arc::downgrade(&began));
+        Some(began)
+    }
+
     pub(crate) fn note_success(&self) {
         self.lock().has_succeeded = true;
         self.note_arrival();
@@ -259,8 +278,10 @@ impl Gateways {
             self.lock().moved.filter(|(at, _)| at.elapsed() < MARGIN_RESET).map_or(0, |(_, doublings)| doublings);
         let margin = MARGIN * (1 << doublings);
         let usual = self.lock().gateways[index].round_trip.unwrap_or_default() * ROUND_TRIPS;
+        let has_upload = self.lock().gateways[index].oldest_upload().is_some();
+        let within = usual + 2 * margin + if has_upload { UPLOAD_PATIENCE } else { CANDIDATE_TIMEOUT };
         // The answer outlives the race. If all the others have moved, only it can say so, however late it is.
-        let answer = tokio::spawn(timeout(usual + 2 * margin + CANDIDATE_TIMEOUT, self.clone().ask(index)));
+        let answer = tokio::spawn(timeout(within, self.clone().ask(index)));
         let own = async {
             if !matches!(answer.await, Ok(Ok(Some(_)))) {
                 pending().await
@@ -275,9 +296,13 @@ impl Gateways {
         let candidate = select! { biased; () = own => None, candidate = others => candidate };
         if let Some(candidate) = candidate {
             let mut list = self.lock();
-            list.current = candidate;
-            list.moved = Some((Instant::now(), MAX_DOUBLINGS.min(doublings + 1)));
-            list.gateways[index].left.send_replace(());
+            if list.current == index {
+                list.current = candidate;
+                list.moved = Some((Instant::now(), MAX_DOUBLINGS.min(doublings + 1)));
+            }
+            if !list.gateways[index].may_be_taking_upload() {
+                list.gateways[index].left.send_replace(());
+            }
         }
     }
 
@@ -306,6 +331,7 @@ impl Gateways {
         answer.bytes().await.ok()?;
         let list = &mut *self.lock();
         list.moves = if index == list.current { moves } else { list.moves };
+        list.gateways[index].heard = Some(Instant::now());
         let round_trip = &mut list.gateways[index].round_trip;
         *round_trip = Some(began.elapsed().min(round_trip.unwrap_or(Duration::MAX)));
         Some(index)
@@ -361,8 +387,19 @@ impl Gateway {
             is_gone: false,
             round_trip: None,
             checks: 0,
+            heard: None,
+            uploads: Vec::new(),
             left: watch::Sender::new(()),
         }
+    }
+
+    fn oldest_upload(&self) -> Option<Instant> {
+        self.uploads.iter().find_map(Weak::upgrade).map(|began| *began)
+    }
+
+    fn may_be_taking_upload(&self) -> bool {
+        let times = self.oldest_upload().zip(self.heard);
+        times.is_some_and(|(began, heard)| heard.elapsed() < heard.duration_since(began).min(UPLOAD_PATIENCE))
     }
 
     fn next_check(&mut self, http: &reqwest::Client) -> reqwest::RequestBuilder {

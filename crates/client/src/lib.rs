@@ -660,6 +660,7 @@ async fn execute(
 ) -> Result<Response, Error> {
     let failed = |error| explain(attempt, &error);
     trail.in_doubt += 1;
+    let _upload = gateways.note_request(attempt, &request);
     let response = http.execute(request).await;
     trail.is_untrusted = response.as_ref().is_err_and(|error| root_cause(error).contains("certificate"));
     let response = response.inspect_err(|error| trail.in_doubt -= usize::from(error.is_connect())).map_err(failed)?;

@@ -40,11 +40,8 @@ func main() {
 
 @pytest.mark.slow
 @pytest.mark.timeout(240)
-@pytest.mark.parametrize(
-    "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(1086, match="are not written")), False],
-    ids=["trigger", "control"],
-)
+@pytest.mark.bug(1086)
+@pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
 def test_a_large_write_arrives_over_a_full_uplink(trigger, tmp_path):
     (tmp_path / "main.go").write_text(PROGRAM)
     (tmp_path / "go.mod").write_text(

@@ -183,7 +183,8 @@ class Gateways:
                 extensions, location = {"trace": partial(self._health.trace, gateway)}, ""
                 request = self._http.build_request(method, url, timeout=timeout, extensions=extensions, **parts)
                 request.headers["Authorization"] = authorization
-                response = self._http.send(request, stream=stream)
+                with self._health.sending(gateway, request):
+                    response = self._http.send(request, stream=stream)
                 location = response.headers.get("location", "") if response.is_redirect else ""
                 _judge(response, resumes)
                 self._health.note_success(authorization)

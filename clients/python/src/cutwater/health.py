@@ -5,7 +5,9 @@ of reach. While one waits, a thread asks that gateway for `/readyz`. If the answ
 of each zone, all at once. The client moves only if one of those answers well before its own does, and what waited is
 then sent again there. Each move doubles the lead that the next one needs, so the client cannot flap.
 A stream waits only while its caller does. One that has yet to be read stays, as no other gateway may still have its
-events.
+events. An upload, a request with a large body, may fill the link that the checks take too. So what waits for its
+gateway stays until that has answered no check for as long as the upload had lasted before, which is what sending it
+again would cost.
 
 A client learns of the other gateways from its own, unless it reaches that by another name, as through a proxy.
 It asks again when a check shows that a gateway has moved, and now and then while it is in use. An idle client checks
@@ -41,6 +43,9 @@ ROUND_TRIPS = 3
 """On a new connection, an answer takes up to so many."""
 RIVALS_A_ZONE = 2
 RIVALS_WITHIN = 1.0
+UPLOAD_BYTES = 256 << 10
+UPLOAD_PATIENCE = 10.0
+"""The longest silence that an upload outlasts."""
 CHECKS_A_CONNECTION = 16
 """A check shows no token, so its connection is closed after so many, before the gateway would close it."""
 LIST_LASTS = 30.0
@@ -57,9 +62,17 @@ class Gateway:
     round_trip: float | None = None
     """The quickest answer to a check."""
     checks: int = 0
+    heard: float = -math.inf
+    """When it last answered one."""
+    uploads: list[float] = field(default_factory=list)
+    """When each that is under way began."""
     waiting: int = 0
     """How many requests and streams wait for it."""
     sockets: WeakSet[socket.socket] = field(default_factory=WeakSet)
+
+    def may_be_taking_upload(self) -> bool:
+        lasted = self.heard - min(self.uploads, default=math.inf)
+        return time.monotonic() - self.heard < min(lasted, UPLOAD_PATIENCE)
 
 
 class Health:
@@ -123,6 +136,20 @@ class Health:
             with self._lock:
                 gateway.waiting += 1
                 gateway.sockets.add(connection)
+
+    @contextmanager
+    def sending(self, gateway: Gateway, request: httpx.Request) -> Iterator[None]:
+        """For as long as a request waits for its answer."""
+        began, is_upload = time.monotonic(), int(request.headers.get("Content-Length", 0)) >= UPLOAD_BYTES
+        if is_upload:
+            with self._lock:
+                gateway.uploads.append(began)
+        try:
+            yield
+        finally:
+            if is_upload:
+                with self._lock:
+                    gateway.uploads.remove(began)
 
     def trace(self, gateway: Gateway, event: str, details: dict[str, Any]) -> None:
         """For httpx's `trace`. Only through its socket can another thread's request be ended."""
@@ -204,7 +231,10 @@ class Health:
         if any(ready.get() is own for _ in range(ready.qsize())):
             return
         with self._lock:
-            self._current, self._moved, self._margin = first, time.monotonic(), min(2 * margin, LARGEST_MARGIN)
+            if self._current is own:
+                self._current, self._moved, self._margin = first, time.monotonic(), min(2 * margin, LARGEST_MARGIN)
+            if own.may_be_taking_upload():
+                return
             for connection in own.sockets:
                 # As a plain socket, since TLS's own `shutdown` would drop its session under the thread that reads.
                 with suppress(OSError):
@@ -220,13 +250,15 @@ class Health:
     def _ask(self, gateway: Gateway, ready: SimpleQueue[Gateway], margins: float) -> None:
         began, gateway.checks = time.monotonic(), (gateway.checks + 1) % CHECKS_A_CONNECTION
         headers = {} if gateway.checks else CLOSE
+        within = margins + (UPLOAD_PATIENCE if gateway.uploads else RIVALS_WITHIN)
         # It is a RuntimeError if the client has been closed.
         with suppress(httpx.HTTPError, RuntimeError, ValueError):
-            answer = self._http.get(f"{gateway.url}/readyz", headers=headers, timeout=RIVALS_WITHIN + margins)
+            answer = self._http.get(f"{gateway.url}/readyz", headers=headers, timeout=within)
             answer.raise_for_status()
             if gateway is self._current:
                 self._moves_told = int(answer.headers.get(MOVES, 0))
-            gateway.round_trip = min(time.monotonic() - began, gateway.round_trip or math.inf)
+            gateway.heard = time.monotonic()
+            gateway.round_trip = min(gateway.heard - began, gateway.round_trip or math.inf)
             ready.put(gateway)
 
     def _learn(self, is_idle: bool) -> None:
