@@ -16,7 +16,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Event, Link, NodeId, Service, kib};
+use crate::{Event, Instant, Link, NodeId, Service, kib};
 
 /// A message of up to this size overtakes the backlogs of other channels.
 const SMALL_MESSAGE_BYTES: usize = kib(16);
@@ -83,6 +83,8 @@ struct Trunk {
     backlogged: VecDeque<u64>,
     /// Whether anything that is queued must wake the peer.
     is_loud: bool,
+    /// When a large message last came on any of its channels.
+    last_turn: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -130,6 +132,11 @@ impl Channels {
         channel.backlog.bytes() + self.trunks.get(&channel.trunk).map_or(0, |trunk| trunk.small.bytes())
     }
 
+    /// When one of the peer's backlogs last had its turn on a link's trunk.
+    pub(crate) fn last_turn(&self, link: Link) -> Option<Instant> {
+        self.trunks.get(&self.connection(link)?)?.last_turn
+    }
+
     pub(crate) fn set_quiet(&mut self, link: Link, is_quiet: bool) {
         self.channels.get_mut(&link.serial).into_iter().for_each(|channel| channel.is_quiet = is_quiet);
     }
@@ -163,11 +170,15 @@ impl Channels {
     }
 
     /// The next event for the role, given the source of the connections' events.
-    pub(crate) fn next_event(&mut self, mut next: impl FnMut() -> Option<(Link, Event)>) -> Option<(Link, Event)> {
+    pub(crate) fn next_event(
+        &mut self,
+        now: Instant,
+        mut next: impl FnMut() -> Option<(Link, Event)>,
+    ) -> Option<(Link, Event)> {
         loop {
             let Some((link, event)) = self.events.pop_front() else {
                 match next()? {
-                    (trunk, event) if is_multiplexed(trunk.service) => self.handle(trunk, event),
+                    (trunk, event) if is_multiplexed(trunk.service) => self.handle(now, trunk, event),
                     other => return Some(other),
                 }
                 continue;
@@ -186,11 +197,11 @@ impl Channels {
         }
     }
 
-    fn handle(&mut self, trunk: Link, event: Event) {
+    fn handle(&mut self, now: Instant, trunk: Link, event: Event) {
         let is_open = match event {
             _ if self.ended.contains(&trunk) => return,
             Event::Received(batch) => self
-                .receive(trunk, &batch)
+                .receive(now, trunk, &batch)
                 .inspect_err(|error| tracing::warn!(?trunk, %error, "a link is closed for what came on it"))
                 .is_ok(),
             Event::Closed => false,
@@ -202,7 +213,7 @@ impl Channels {
         }
     }
 
-    fn receive(&mut self, trunk: Link, batch: &Bytes) -> postcard::Result<()> {
+    fn receive(&mut self, now: Instant, trunk: Link, batch: &Bytes) -> postcard::Result<()> {
         let mut rest = &batch[..];
         while !rest.is_empty() {
             let (entry, after) = postcard::take_from_bytes(rest)?;
@@ -214,6 +225,9 @@ impl Channels {
                 }
                 Entry::Message(number, length) => {
                     let message = rest.split_off(..length).ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+                    if length > SMALL_MESSAGE_BYTES {
+                        self.trunks.entry(trunk).and_modify(|trunk| trunk.last_turn = Some(now));
+                    }
                     (number, Event::Received(batch.slice_ref(message)))
                 }
                 Entry::Close(number) => (number, Event::Closed),

@@ -155,6 +155,9 @@ pub trait Transport {
     /// How many bytes are queued on a link. The queue has no limit of its own: each protocol keeps it short.
     fn unsent(&self, link: Link) -> usize;
 
+    /// When a large message last came on any link that shares this one's connection. Such messages take turns.
+    fn last_turn(&self, link: Link) -> Option<Instant>;
+
     /// Closes a link, which then has no more events. What is queued may be lost.
     fn close(&mut self, link: Link);
 

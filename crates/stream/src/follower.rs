@@ -18,6 +18,9 @@
 //! another's lead. That lapses soon after the copy has stopped. Standbys may be resting by then, so a reader that cannot reach one copy
 //! of a program *wakes* the others.
 //!
+//! Streams that share a connection send large cuts in turns. One that waits for its next turn is not left. One that has had none yet may be,
+//! and its link is then closed, which drops what is queued for it.
+//!
 //! A copy that is always a little late is left too, once it has been late several times in a row. The follower returns
 //! to its preferred copy when that keeps up and answers in time, but waits twice as long whenever it has had to leave
 //! again.
@@ -32,6 +35,9 @@
 //! no other. A reader that began there would have to stop for the new one, and would begin there again. So it first *surveys* the
 //! copies, and passes over an earlier epoch.
 
+mod probes;
+mod timeouts;
+
 use std::time::Duration;
 
 use cutwater_protocol::{Cut, Epoch, Marks, StreamGaps};
@@ -42,66 +48,16 @@ use cutwater_runtime::{
 };
 use cutwater_topology::{GapScope, Layout, Publisher};
 
+use self::timeouts::*;
 use crate::{
     Extent, Input, Selection,
-    frame::{BATCH_WAIT, BUSY_INTERVAL, CREDIT_BYTES, Request},
+    frame::{BATCH_WAIT, CREDIT_BYTES, Request},
     rejoin::{Recent, Rejoin},
     relay::Route,
 };
 
-const NORMAL_TIMEOUT: Timeout = Timeout { silence: Duration::from_millis(200), grace: Duration::from_millis(150) };
-const SHORT_TIMEOUT: Timeout = Timeout { silence: Duration::from_millis(70), grace: Duration::from_millis(30) };
-/// The short timeouts apply for this long after a cut that came within their silence of the one before. That gives a
-/// standby, which is a batch behind, the time to get ahead.
-const SHORT_TIMEOUT_LASTS: Duration = Duration::from_millis(300);
-/// Fewer rows than this do not end a flow. Their progress follows at once, unless the copy has been cut off in between.
-const SMALL_CUT_BYTES: usize = 4 << 10;
-/// For this long after a flow, a copy has only the short grace to answer a probe.
-const RESPONSE_EXPECTED: Duration = Duration::from_millis(800);
-/// A silence is at least twice the mean interval between cuts, but never need be longer than this. An idle cluster's cuts come sooner.
-const LONGEST_SILENCE: Duration = Duration::from_secs(1);
-/// The latest interval is one part in so many of that mean, as in TCP's smoothed round trip (RFC 6298).
-const INTERVAL_PARTS: u32 = 8;
-/// The same while a standby's batches flow. Each stands for many cuts, so the mean would be seconds late in falling after a lull.
-const BATCH_INTERVAL_PARTS: u32 = 2;
-/// A standby stops batching once it has been read for this long. Readers that only avoid a stall have gone back by then.
-const READ_FOR_LONG: Duration = Duration::from_secs(1);
-/// A copy counts as busy for this long after it has said so.
-const BUSY_LASTS: Duration = BUSY_INTERVAL.saturating_mul(3);
-/// Its grace meanwhile, unless its reader is a standby.
-const BUSY_GRACE: Duration = Duration::from_secs(1);
-/// On crowded hosts, a standby that nobody reads allows this to any copy that answers its probes.
-const ANSWERING_GRACE: Duration = Duration::from_secs(2);
-/// Once a copy has been out of reach for this long, the others are woken.
-const WAKE_AFTER: Duration = Duration::from_millis(300);
-/// The other copies are probed this often even without silence, which finds a copy that sends but lags.
-const PROBE_INTERVAL: Duration = Duration::from_secs(3);
-/// But only this often while fewer than so many cuts come in between. Probes would be most of an idle cluster's packets.
-const QUIET_PROBE_INTERVAL: Duration = Duration::from_secs(20);
-const QUIET_CUTS: u64 = 50;
-/// And this often while the copy being read is late, or is not the preferred one.
-const SHORT_PROBE_INTERVAL: Duration = Duration::from_millis(200);
-/// The grace period shrinks to [`LATE`] once a copy has been later than that so many times in a row.
-const LATE_ROUNDS: u32 = 3;
-/// The grace period doubles with each failover that brought no cut, this many times at most. A copy may send nothing
-/// for long while it filters a large cut for this reader, and every failover restarts that work.
-const GRACE_DOUBLINGS: u32 = 10;
-/// The only copy that still has the next cut is given up after this long without a frame. The reader must then load again.
-const ONLY_COPY_SILENCE: Duration = Duration::from_secs(10);
-/// The backoff before reconnecting once every copy has closed its link. It doubles up to `LONGEST_RETRY`.
-const FIRST_RETRY: Duration = Duration::from_millis(20);
-const LONGEST_RETRY: Duration = Duration::from_millis(500);
-
 /// The last cut that a reader has whole; `None` until it has a whole snapshot.
 pub(crate) type Frontier = Option<(Epoch, Cut)>;
-
-/// How long a follower waits for the copy that it reads.
-struct Timeout {
-    /// After this long without a frame, and again each time that it passes, the other copies are probed.
-    silence: Duration,
-    /// How much later than at another copy a cut may come.
-    grace: Duration,
-}
 
 pub(crate) struct Follower {
     publisher: Publisher,
@@ -520,7 +476,7 @@ impl Follower {
         let is_excused = self.candidate.as_ref().is_some_and(|candidate| now < self.excused_until(candidate));
         let is_matched = |it: &Candidate| frontier >= Some(it.lead);
         if let Some(candidate) = self.candidate.take_if(|it| is_matched(it) || now >= it.deadline && !is_excused) {
-            let still_sending = self.mid_cut.is_some_and(|last| self.is_recent(last, now));
+            let still_sending = self.mid_cut.is_some_and(|last| self.is_recent(last, now) || self.has_turns(io));
             if !is_matched(&candidate) && !still_sending && candidate.copy != self.current {
                 if self.current == 0 {
                     self.penalty.impose(now);
@@ -629,82 +585,6 @@ impl Follower {
         self.candidate.iter().map(deadline).chain(held_up).fold(self.next_probe(now), Instant::min)
     }
 
-    /// Wakes a program's copies, if somebody waits for cuts that have stopped, and one copy is out of reach.
-    fn wake_standbys(&self, io: &mut dyn Io) {
-        let is_long = |since: Instant| io.now() - since >= WAKE_AFTER + self.slack;
-        let waits =
-            matches!(self.publisher, Publisher::Program(_)) && !self.is_unread_standby() && is_long(self.last_cut);
-        if waits && self.copies.iter().filter_map(|copy| copy.unanswered_since).any(is_long) {
-            let answering = self.copies.iter().filter(|copy| copy.unanswered_since.is_none_or(|it| !is_long(it)));
-            Vec::from_iter(answering.filter_map(|copy| copy.link))
-                .into_iter()
-                .for_each(|link| io.send(link, &Request::Wake));
-        }
-    }
-
-    /// Begins the survey, or ends it if that is due.
-    fn is_surveying(&mut self, io: &mut dyn Io) -> bool {
-        match self.survey {
-            Survey::Due => {
-                (0..self.copies.len()).for_each(|copy| self.probe(io, copy));
-                let until = io.now() + NORMAL_TIMEOUT.silence + self.slack;
-                self.survey = Survey::Waiting { until, answers: 0, latest: None };
-            }
-            Survey::Waiting { until, answers, latest } => {
-                if answers >= 2 || io.now() >= until || self.copies.iter().all(|copy| copy.probed.is_none()) {
-                    (self.survey, self.surveyed) = (Survey::Over, latest);
-                }
-            }
-            Survey::Over => {}
-        }
-        !matches!(self.survey, Survey::Over)
-    }
-
-    fn end_of_silence(&self) -> Instant {
-        let since = self.last_frame.max(self.probed);
-        (since + self.timeout(since).silence + self.slack).max(self.route.sleeps_until())
-    }
-
-    /// From when the copy being read is unresponsive, unless it answers its probe.
-    fn unresponsive_at(&self, now: Instant) -> Instant {
-        let probed = self.copies[self.current].probed.filter(|_| now < self.response_expected_until);
-        let overdue = |probed: Instant| probed.max(self.last_frame) + SHORT_TIMEOUT.grace + self.slack;
-        probed.map_or(Instant::NEVER, overdue).max(self.busy_until)
-    }
-
-    fn next_probe(&self, now: Instant) -> Instant {
-        self.end_of_silence().min(self.unresponsive_at(now).max(self.probed + SHORT_TIMEOUT.grace + self.least_slack))
-    }
-
-    fn timeout(&self, at: Instant) -> Timeout {
-        let Timeout { silence, grace } = if at < self.short_timeout_until { SHORT_TIMEOUT } else { NORMAL_TIMEOUT };
-        Timeout { silence: (self.mean_interval * 2).clamp(silence, LONGEST_SILENCE), grace }
-    }
-
-    fn is_recent(&self, frame: Instant, now: Instant) -> bool {
-        now - frame < NORMAL_TIMEOUT.silence + self.slack
-    }
-
-    fn probe_other_copies(&mut self, io: &mut dyn Io, frontier: Frontier) {
-        self.probed = io.now();
-        self.frontiers_at_probes = [frontier, self.frontiers_at_probes[0]];
-        self.late_rounds = if std::mem::take(&mut self.is_late) { self.late_rounds + 1 } else { 0 };
-        for copy in 0..self.copies.len() {
-            // A lone copy is probed itself, which closes the link if its machine has restarted.
-            let is_asked = copy != self.current || self.copies.len() == 1 || self.stays_for_answers();
-            if is_asked && self.copies[copy].probed.is_none() {
-                self.probe(io, copy);
-            }
-        }
-    }
-
-    fn probe(&mut self, io: &mut dyn Io, copy: usize) {
-        self.copies[copy].probed = Some(io.now());
-        self.copies[copy].unanswered_since.get_or_insert(io.now());
-        let link = self.link(io, copy);
-        io.send(link, &Request::Probe(self.publisher));
-    }
-
     fn failovers_at(&self, frontier: Frontier) -> u32 {
         if self.frontier_at_failover == frontier { self.failovers } else { 0 }
     }
@@ -719,9 +599,9 @@ impl Follower {
         self.on_ended();
     }
 
-    /// The same, but keeps the link, unless that has a large cut under way or has yet to confirm the end of the subscription before.
+    /// The same, but keeps the link, unless that may have a large cut under way or has yet to confirm the end of the subscription before.
     fn leave(&mut self, io: &mut dyn Io) {
-        let is_kept = self.mid_cut.is_none() && !self.is_unsubscribing(self.current);
+        let is_kept = self.mid_cut.is_none() && !self.has_turns(io) && !self.is_unsubscribing(self.current);
         let Some(link) = self.subscription().filter(|_| is_kept) else { return self.unsubscribe(io) };
         io.send(link, &Request::Unsubscribe);
         self.copies[self.current].is_unsubscribing = true;
@@ -750,197 +630,4 @@ impl Follower {
 mod stories;
 
 #[cfg(test)]
-pub(crate) mod tests {
-    use cutwater_runtime::{Event, Fatal, Role, simulated::World};
-
-    use super::*;
-
-    const EPOCH: Epoch = Epoch { began: 1, nonce: 1 };
-    const FRONTIER: Frontier = Some((EPOCH, Cut(1)));
-    const AHEAD: Option<Extent> = Some(Extent { epoch: EPOCH, since: Cut(0), upper: Cut(2) });
-
-    pub(crate) struct IdleRole;
-
-    impl Role for IdleRole {
-        fn handle(&mut self, _: &mut dyn Io, _: Link, _: Event) -> Result<(), Fatal> {
-            Ok(())
-        }
-
-        fn poll(&mut self, _: &mut dyn Io) -> Result<Instant, Fatal> {
-            Ok(Instant::NEVER)
-        }
-    }
-
-    fn following(copies: Vec<NodeId>) -> Follower {
-        let (publisher, names) =
-            (Publisher::Program(cutwater_topology::ProgramId(0)), vec![String::new(); copies.len()]);
-        Follower::new(Input { publisher, copies, names, selections: Vec::new(), standby: false, slack: Duration::ZERO })
-    }
-
-    /// How long a follower stays with a copy that falls silent after cuts at this interval, while the other goes on.
-    fn stays_for(interval: Duration, is_in_storm: bool) -> Duration {
-        let mut world = World::new(0);
-        let [reader, copies @ ..] = ["reader", "first", "second"].map(|name| world.add(name, |_| Ok(IdleRole)));
-        let mut follower = following(copies.into());
-        world.with(copies[0], |_: &mut IdleRole, io| io.claim_cores(is_in_storm));
-        world.with(reader, |_: &mut IdleRole, io| follower.resubscribe(io, FRONTIER));
-        for _ in 0..3 {
-            world.run_for(interval);
-            world.with(reader, |_: &mut IdleRole, io| follower.on_frame(io.now(), 0, false));
-        }
-        let silent_since = world.now();
-        let mut failovers = |_: &mut IdleRole, io: &mut dyn Io| {
-            follower.poll(io, FRONTIER, true);
-            if follower.copies[1].probed.is_some() {
-                follower.on_extent(io.now(), 1, AHEAD, FRONTIER);
-            }
-            follower.resubscribe(io, FRONTIER)
-        };
-        while !world.with(reader, &mut failovers) {
-            world.run_for(Duration::from_millis(10));
-        }
-        world.now() - silent_since
-    }
-
-    #[test]
-    fn a_silent_copy_is_left_sooner_if_its_cuts_were_flowing() {
-        assert_eq!(stays_for(SHORT_TIMEOUT.silence / 2, false), SHORT_TIMEOUT.silence + SHORT_TIMEOUT.grace);
-        assert_eq!(stays_for(SHORT_TIMEOUT.silence * 2, false), NORMAL_TIMEOUT.silence + NORMAL_TIMEOUT.grace);
-    }
-
-    #[test]
-    fn a_silent_copy_is_left_a_little_later_in_a_storm() {
-        let [calm, storm] = [false, true].map(|is_in_storm| stays_for(SHORT_TIMEOUT.silence / 2, is_in_storm));
-        assert_eq!(storm, calm + 2 * cutwater_runtime::slack::SLACK);
-    }
-
-    /// The tenths of a second for which a reader on a crowded host stays with a copy that has no more cuts, while the other has.
-    fn stays_when_crowded(is_of_standby: bool, is_answering: bool) -> u128 {
-        let mut world = World::new(0);
-        let [reader, copies @ ..] = ["reader", "first", "second"].map(|name| world.add(name, |_| Ok(IdleRole)));
-        let mut follower = Follower { is_of_standby, ..following(copies.into()) };
-        let mut step = |_: &mut IdleRole, io: &mut dyn Io| {
-            io.renew_slack();
-            follower.resubscribe(io, FRONTIER);
-            follower.poll(io, FRONTIER, true);
-            for copy in usize::from(!is_answering)..2 {
-                if follower.copies[copy].probed.is_some() {
-                    follower.on_extent(io.now(), copy, AHEAD, FRONTIER);
-                }
-            }
-            follower.current
-        };
-        while world.with(reader, &mut step) == 0 {
-            world.run_for(Duration::from_millis(10));
-        }
-        world.now().as_millis() / 100
-    }
-
-    #[test]
-    fn on_crowded_hosts_only_a_standby_stays_longer_with_a_copy_that_answers() {
-        assert_eq!([false, true].map(|is_answering| stays_when_crowded(false, is_answering)), [7, 7]);
-        assert_eq!([false, true].map(|is_answering| stays_when_crowded(true, is_answering)), [8, 27]);
-    }
-
-    impl Role for crate::Outlet {
-        fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
-            let is_wake =
-                matches!(&event, Event::Received(it) if matches!(cutwater_runtime::decode(it), Ok(Request::Wake)));
-            if is_wake { self.handle(io, link, event) } else { Ok(()) }
-        }
-
-        fn poll(&mut self, _: &mut dyn Io) -> Result<Instant, Fatal> {
-            Ok(Instant::NEVER)
-        }
-    }
-
-    /// Whether the second copy counts as read, a second after the cuts have stopped at both.
-    fn wakes(is_first_answering: bool, is_unread_standby: bool) -> bool {
-        let mut world = World::new(0);
-        let reader = world.add("reader", |_| Ok(IdleRole));
-        let copies = ["first", "second"].map(|name| world.add(name, |_| Ok(crate::Outlet::default())));
-        let mut follower = Follower { is_of_standby: is_unread_standby, ..following(copies.into()) };
-        for step in 0..100 {
-            world.with(reader, |_: &mut IdleRole, io| {
-                follower.resubscribe(io, FRONTIER);
-                (step < 3).then(|| follower.on_frame(io.now(), 0, false));
-                for copy in usize::from(!is_first_answering)..2 {
-                    follower.on_extent(io.now(), copy, None, FRONTIER);
-                }
-                follower.poll(io, FRONTIER, true);
-            });
-            world.run_for(Duration::from_millis(10));
-        }
-        world.with(copies[1], |outlet: &mut crate::Outlet, io| outlet.is_read(io.now()))
-    }
-
-    #[test]
-    fn a_standby_is_woken_only_by_a_reader_that_is_waited_for_and_cannot_reach_the_first_copy() {
-        assert_eq!([wakes(false, false), wakes(true, false), wakes(false, true)], [true, false, false]);
-    }
-
-    /// The seconds of a minute in which a follower fails over, given how many milliseconds late the first copy is at
-    /// each millisecond. There is a cut in every 20.
-    fn failovers(delay: impl Fn(u64) -> u64) -> Vec<u64> {
-        let mut world = World::new(0);
-        let [reader, copies @ ..] = ["reader", "first", "second"].map(|name| world.add(name, |_| Ok(IdleRole)));
-        let (mut follower, mut cut, mut failovers) = (following(copies.into()), Cut(0), Vec::new());
-        world.with(reader, |_: &mut IdleRole, io| follower.resubscribe(io, FRONTIER));
-        for now in (0..60_000u64).step_by(5) {
-            let sent = |copy| if copy == 0 { now.saturating_sub(delay(now)) } else { now };
-            world.with(reader, |_: &mut IdleRole, io| {
-                if Cut(sent(follower.current) / 20) > cut {
-                    cut = Cut(sent(follower.current) / 20);
-                    follower.on_frame(io.now(), 0, false);
-                }
-                let frontier = Some((EPOCH, cut));
-                for copy in 0..2 {
-                    let answered = Instant::START + Duration::from_millis(sent(copy));
-                    if follower.copies[copy].probed.is_some_and(|probed| probed <= answered) {
-                        let extent = Extent { epoch: EPOCH, since: Cut(0), upper: Cut(sent(copy) / 20) };
-                        follower.on_extent(io.now(), copy, Some(extent), frontier);
-                    }
-                }
-                failovers.extend(follower.resubscribe(io, frontier).then_some(now / 1000));
-                follower.poll(io, frontier, true);
-            });
-            world.run_for(Duration::from_millis(5));
-        }
-        failovers
-    }
-
-    #[test]
-    fn a_copy_that_is_always_late_is_left_once_and_returned_to_when_it_no_longer_is() {
-        assert_eq!(failovers(|now| if (10_000..40_000).contains(&now) { 150 } else { 0 }), [10, 40]);
-        // This one falls behind too gradually ever to be silent.
-        assert!(matches!(failovers(|now| (now / 50).min(120))[..], [3..10]));
-        assert!(failovers(|_| 30).is_empty());
-    }
-
-    #[test]
-    fn a_copy_that_often_stalls_is_returned_to_ever_more_rarely() {
-        let failovers = failovers(|now| if now > 1000 && now % 180 < 150 { now % 180 } else { 0 });
-        assert!(failovers.len() % 2 == 1 && failovers.iter().all(|&second| second < 10), "{failovers:?}");
-    }
-
-    #[test]
-    fn copies_that_both_take_long_over_a_cut_are_in_the_end_given_the_time() {
-        const FILTERING: Duration = Duration::from_secs(5);
-        let mut world = World::new(0);
-        let [reader, copies @ ..] = ["reader", "first", "second"].map(|name| world.add(name, |_| Ok(IdleRole)));
-        let mut follower = following(copies.into());
-        let began = world.now();
-        let mut subscribed = began;
-        while world.now() - subscribed < FILTERING {
-            assert!(world.now() - began < 5 * FILTERING, "it keeps changing copies");
-            world.run_for(NORMAL_TIMEOUT.silence);
-            let moved = world.with(reader, |_: &mut IdleRole, io| {
-                for copy in 0..2 {
-                    follower.on_extent(io.now(), copy, AHEAD, FRONTIER);
-                }
-                follower.resubscribe(io, FRONTIER)
-            });
-            subscribed = if moved { world.now() } else { subscribed };
-        }
-    }
-}
+pub(crate) mod tests;

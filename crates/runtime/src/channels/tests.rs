@@ -59,7 +59,9 @@ impl Pair {
         let trunk = Link { dialed: false, ..TRUNK };
         let mut next = || self.queue.batches.pop_front().map(|batch| (trunk, Event::Received(batch.into())));
         let size = |event| if let Event::Received(message) = event { Some(message.len()) } else { None };
-        std::iter::from_fn(|| self.peer.next_event(&mut next)).map(|(link, event)| (link.serial, size(event))).collect()
+        std::iter::from_fn(|| self.peer.next_event(Instant::START, &mut next))
+            .map(|(link, event)| (link.serial, size(event)))
+            .collect()
     }
 }
 

@@ -220,7 +220,7 @@ impl Process {
         let slept_at = self.now;
         self.read_clock();
         self.is_idle = self.now - slept_at >= MAX_DEFERRAL;
-        while let Some((link, event)) = self.channels.next_event(|| self.links.next_event()) {
+        while let Some((link, event)) = self.channels.next_event(self.now, || self.links.next_event()) {
             role.handle(self, link, event)?;
         }
         Ok(())
@@ -305,6 +305,10 @@ impl Transport for Process {
 
     fn unsent(&self, link: Link) -> usize {
         self.channels.unsent(link) + self.channels.connection(link).map_or(0, |link| self.links.unsent(link))
+    }
+
+    fn last_turn(&self, link: Link) -> Option<Instant> {
+        self.channels.last_turn(link)
     }
 
     fn close(&mut self, link: Link) {

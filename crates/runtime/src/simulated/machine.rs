@@ -241,6 +241,10 @@ impl Transport for SimulatedIo<'_> {
         channels.unsent(link) + channels.connection(link).map_or(0, |link| self.unsent_on_connection(link))
     }
 
+    fn last_turn(&self, link: Link) -> Option<Instant> {
+        self.machine.channels.last_turn(link)
+    }
+
     fn close(&mut self, link: Link) {
         if is_multiplexed(link.service) { self.machine.channels.close(link) } else { Sockets(self).close(link) }
     }
@@ -262,8 +266,9 @@ impl Transport for SimulatedIo<'_> {
 impl SimulatedIo<'_> {
     /// The next event of the inbox for the role.
     pub(super) fn next_event(&mut self) -> Option<(Link, Event)> {
+        let now = self.now();
         let Machine { channels, inbox, .. } = self.machine;
-        channels.next_event(|| {
+        channels.next_event(now, || {
             let (link, event) = std::iter::from_fn(|| inbox.pop_front()).find(|&(link, _)| self.links.is_open(link))?;
             if let Event::Closed = event {
                 self.links.abandon(link.serial as EndId);
