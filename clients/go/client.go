@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	connectTimeout = 2 * time.Second
+	connectTimeout, handshakeTimeout = 2 * time.Second, 4 * time.Second
 	// A gateway may wait 30 s for positions before it answers.
 	answerTimeout = 35 * time.Second
 	// A body has a second for so many bytes, up to the time for which a gateway waits for it.
@@ -72,9 +72,11 @@ func New(config Config) (*Client, error) {
 		trust.NextProtos = []string{"http/1.1"}
 	}
 	transport := &http.Transport{
-		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
-		TLSClientConfig:     trust,
+		Proxy:           http.ProxyFromEnvironment,
+		DialContext:     (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		TLSClientConfig: trust,
+		// A dial outlasts the request that began it.
+		TLSHandshakeTimeout: handshakeTimeout,
 		MaxIdleConnsPerHost: 8,
 		IdleConnTimeout:     30 * time.Second,
 	}

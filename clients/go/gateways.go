@@ -238,9 +238,12 @@ func (a *attempt) check(waiting context.Context) {
 
 // isAnswered says whether its gateway passes a check in time. A later answer still shows that it was there.
 func (a *attempt) isAnswered(waiting context.Context) bool {
-	answered := make(chan struct{})
+	answered, within := make(chan struct{}), checkTimeout
+	if a.isUpload {
+		within = uploadPatience
+	}
 	go func() {
-		ctx, cancel := context.WithTimeout(waiting, uploadPatience)
+		ctx, cancel := context.WithTimeout(waiting, within)
 		defer cancel()
 		if a.gateways.isReady(ctx, a.gateway) {
 			a.heard.Store(int64(time.Since(a.began)))
