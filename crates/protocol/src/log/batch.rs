@@ -16,6 +16,8 @@
 //! These bytes are stored. Whatever else a write comes to say is a new `Attribute`, which costs other writes nothing.
 //! An entry of format 3 is an idempotency key, what it follows, and one transaction. Its first byte is 0 or 1.
 
+mod builder;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
@@ -24,13 +26,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use cutwater_rows::{
-    Changes, Row, Sign,
-    packed::{self, Packer},
-};
+use cutwater_rows::{Row, Sign, packed};
 use cutwater_topology::{CatalogStamp, Source, SourceId, TableDigest};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
+pub use self::builder::BatchBuilder;
 use crate::{
     Position,
     log::{IdempotencyKey, Scope, Transaction},
@@ -530,17 +530,6 @@ impl Batch {
     }
 }
 
-impl From<Transaction> for Batch {
-    fn from(transaction: Transaction) -> Batch {
-        let Transaction { idempotency_key, follows, checkpoint, continued, clears, note, deletes, inserts } =
-            transaction;
-        let mut batch = BatchBuilder { note, is_owned: true, ..BatchBuilder::default() };
-        clears.into_iter().for_each(|scope| batch.clear(scope));
-        batch.push_transaction(&deletes, &inserts);
-        batch.finish(Header { idempotency_key, follows, checkpoint, continued })
-    }
-}
-
 impl Serialize for Batch {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         (self.table, &self.widths, &self.entry).serialize(serializer)
@@ -551,167 +540,6 @@ impl<'de> Deserialize<'de> for Batch {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Batch, D::Error> {
         let (table, widths, entry) = Deserialize::deserialize(deserializer)?;
         Ok(Batch { table, widths, ..Batch::decode(entry).map_err(D::Error::custom)? })
-    }
-}
-
-/// A [`Batch`] under construction. Its buffers serve one transaction after another.
-#[derive(Debug, Default)]
-pub struct BatchBuilder {
-    ends: Vec<u8>,
-    transactions: Vec<u8>,
-    clears: Vec<(usize, Scope)>,
-    keys: BTreeMap<usize, Vec<usize>>,
-    is_consecutive: bool,
-    instance: Option<NonZeroU64>,
-    pipelined: Option<Pipelined>,
-    if_position: Option<Position>,
-    /// Those of the closed transactions that have one, by number.
-    notes: BTreeMap<usize, Note>,
-    /// See [`Preamble::is_heartbeat`].
-    pub is_heartbeat: bool,
-    /// See [`Preamble::catalog`].
-    pub catalog: Option<CatalogStamp>,
-    /// See [`Preamble::is_owned`].
-    pub is_owned: bool,
-    /// That of the open transaction.
-    pub note: Note,
-    /// The lists of the open transaction, in the order in which they came, and their rows end to end.
-    lists: Vec<List>,
-    rows: Packer,
-}
-
-/// The rows that a transaction deletes from one relation, or inserts into it.
-#[derive(Debug)]
-struct List {
-    sign: Sign,
-    relation: usize,
-    rows: Range<usize>,
-}
-
-impl BatchBuilder {
-    /// Has the open transaction empty a relation or some of one, before its deletes and inserts.
-    pub fn clear(&mut self, scope: impl Into<Scope>) {
-        self.clears.push((self.count(), scope.into()));
-    }
-
-    /// How many times its transactions clear a relation.
-    pub fn clears(&self) -> usize {
-        self.clears.len()
-    }
-
-    /// Notes a relation's key. Every batch that changes such a relation must.
-    pub fn declare_key(&mut self, relation: usize, columns: &[usize]) {
-        self.keys.entry(relation).or_insert_with(|| columns.to_vec());
-    }
-
-    /// Has the batch apply only if its first `seq` directly follows its producer's latest.
-    pub fn require_consecutive(&mut self) {
-        self.is_consecutive = true;
-    }
-
-    /// Says which of the writers that share the producer's name sends the batch.
-    pub fn set_instance(&mut self, instance: NonZeroU64) {
-        self.instance = Some(instance);
-    }
-
-    /// Gives the batch a place in a pipeline.
-    pub fn set_pipelined(&mut self, place: Pipelined) {
-        self.pipelined = Some(place);
-    }
-
-    /// Has the batch apply only if no transaction after this position has changed its source.
-    pub fn require_position(&mut self, position: Position) {
-        self.if_position = Some(position);
-    }
-
-    /// Whether the open transaction has such a list.
-    pub fn has_list(&self, sign: Sign, relation: usize) -> bool {
-        self.lists.iter().any(|list| (list.sign, list.relation) == (sign, relation))
-    }
-
-    /// Adds a list to the open transaction, with the rows that `fill` pushes. Lists may come in any order.
-    pub fn push_list<T>(&mut self, sign: Sign, relation: usize, fill: impl FnOnce(&mut Packer) -> T) -> T {
-        let start = self.rows.size();
-        let result = fill(&mut self.rows);
-        self.lists.push(List { sign, relation, rows: start..self.rows.size() });
-        result
-    }
-
-    /// Closes the open transaction, which may be empty.
-    pub fn end_transaction(&mut self) {
-        self.lists.sort_by_key(|list| (list.sign, list.relation));
-        let (deletes, inserts) = self.lists.split_at(self.lists.partition_point(|list| list.sign == Sign::Delete));
-        for lists in [deletes, inserts] {
-            put(&mut self.transactions, &lists.len());
-            for List { relation, rows, .. } in lists {
-                put(&mut self.transactions, &(relation, rows.len()));
-                self.transactions.extend_from_slice(&self.rows.as_bytes()[rows.clone()]);
-            }
-        }
-        if self.note != Note::default() {
-            self.notes.insert(self.count(), std::mem::take(&mut self.note));
-        }
-        self.push_end();
-        self.lists.clear();
-        self.rows.clear();
-    }
-
-    fn push_end(&mut self) {
-        let end = u32::try_from(self.transactions.len()).expect("a batch is far smaller than 4 GiB");
-        self.ends.extend_from_slice(&end.to_le_bytes());
-    }
-
-    /// Puts a note before each transaction.
-    fn insert_notes(&mut self) {
-        let (ends, bare, mut start) = (std::mem::take(&mut self.ends), std::mem::take(&mut self.transactions), 0);
-        for (number, &end) in ends.as_chunks().0.iter().enumerate() {
-            let end = u32::from_le_bytes(end) as usize;
-            put(&mut self.transactions, &self.notes.remove(&number).unwrap_or_default());
-            self.transactions.extend_from_slice(&bare[std::mem::replace(&mut start, end)..end]);
-            self.push_end();
-        }
-    }
-
-    /// Adds a whole transaction, given each relation's rows.
-    pub fn push_transaction(&mut self, deletes: &[(usize, Changes)], inserts: &[(usize, Changes)]) {
-        for (sign, lists) in [(Sign::Delete, deletes), (Sign::Insert, inserts)] {
-            for (relation, changes) in lists {
-                self.push_list(sign, *relation, |rows| rows.append(changes));
-            }
-        }
-        self.end_transaction();
-    }
-
-    /// How many transactions have been closed.
-    pub fn count(&self) -> usize {
-        self.ends.len() / END_BYTES
-    }
-
-    /// The batch of those transactions, of which there must be one at least.
-    pub fn finish(mut self, header: Header) -> Batch {
-        assert!(self.count() > 0, "a batch has a transaction");
-        let has_notes = !self.notes.is_empty();
-        if has_notes {
-            self.insert_notes();
-        }
-        let preamble = Preamble {
-            is_owned: self.is_owned && header.idempotency_key.is_some(),
-            header,
-            count: self.count(),
-            clears: self.clears.into(),
-            keys: self.keys,
-            is_consecutive: self.is_consecutive,
-            instance: self.instance,
-            pipelined: self.pipelined,
-            if_position: self.if_position,
-            has_notes,
-            is_heartbeat: self.is_heartbeat,
-            catalog: self.catalog,
-            ..Preamble::default()
-        };
-        let front = preamble.encode();
-        drop(self.rows);
-        Batch::decode([front, self.ends, self.transactions].concat().into()).expect("what was just encoded")
     }
 }
 

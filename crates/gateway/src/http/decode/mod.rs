@@ -3,6 +3,7 @@
 //! A body is read against its source's schema, straight into the encoding of its log's entry: there is no tree in between,
 //! and no nesting that the schema does not ask for, as it does with a `json` column. This is the only place where rows are checked, so the check is complete.
 
+mod bounded;
 mod scopes;
 
 use std::{collections::HashSet, fmt, num::NonZeroU64};
@@ -24,8 +25,11 @@ use serde::{
 };
 use sha2::{Digest, Sha256};
 
-use self::scopes::Clears;
 pub(crate) use self::scopes::scope_of_url;
+use self::{
+    bounded::{Seed, small},
+    scopes::Clears,
+};
 use crate::Refusal;
 
 /// The longest name of a producer. The log remembers every one.
@@ -36,6 +40,8 @@ const CHECKPOINT_BYTES: usize = 4 << 10;
 const HISTORY_BYTES: usize = 64 << 10;
 /// The most transactions in a batch. A body has room for more only if they have no rows, and their entry would outgrow it.
 const BATCH_TRANSACTIONS: usize = 4 << 20;
+/// The largest entry. Only numbers in documents can take a body there, as `1e20` has 21 digits in canonical form.
+const ENTRY_BYTES: usize = 128 << 20;
 
 /// What a body holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,7 +81,11 @@ pub(crate) fn parse(
     let mut json = serde_json::Deserializer::from_str(std::str::from_utf8(body).map_err(|error| refuse(&error))?);
     let mut output = Output { source, batch: BatchBuilder::default(), row: Vec::new(), scope_bytes: 0 };
     (output.batch.catalog, output.batch.is_owned) = (stamp, true);
-    let write = Seed(Body { network, body_kind, output }).deserialize(&mut json);
+    let write = Seed(Body { network, body_kind, output: &mut output }).deserialize(&mut json);
+    if output.batch.size() > ENTRY_BYTES {
+        let detail = format!("with its documents in canonical form, a write may be {}", ByteSize(ENTRY_BYTES as u64));
+        return Err(Refusal::at_limit(ErrorCode::BodyTooLarge, "body_bytes", detail));
+    }
     let write = write.and_then(|write| json.end().map(|()| write)).map_err(|error| refuse(&error))?;
     if body.len() > network.limits.row_bytes {
         check_row_sizes(&write.batch, network.limits.row_bytes)?;
@@ -114,7 +124,7 @@ impl Output<'_> {
             Member::Clear => members.next_value_seed(Seed(Clears(self)))?,
             Member::Delete => members.next_value_seed(Seed(Lists(self, Sign::Delete)))?,
             Member::Insert => members.next_value_seed(Seed(Lists(self, Sign::Insert)))?,
-            Member::Alone => self.batch.note.alone = members.next_value::<Option<_>>()?.unwrap_or_default(),
+            Member::Alone => self.batch.note.alone = small::<_, Option<_>>(members)?.unwrap_or_default(),
             Member::Meta => {
                 let CheckedMeta(meta) = members.next_value()?;
                 self.batch.note.meta = meta.map(|meta| meta.as_str().to_owned());
@@ -128,17 +138,6 @@ impl Output<'_> {
 #[derive(Deserialize)]
 #[serde(transparent)]
 struct CheckedMeta(#[serde(deserialize_with = "cutwater_api::Meta::deserialize_checked")] Option<cutwater_api::Meta>);
-
-/// Reads the next value with a visitor that knows something, such as the schema.
-struct Seed<V>(V);
-
-impl<'de, V: Visitor<'de>> DeserializeSeed<'de> for Seed<V> {
-    type Value = V::Value;
-
-    fn deserialize<D: Deserializer<'de>>(self, json: D) -> Result<V::Value, D::Error> {
-        json.deserialize_any(self.0)
-    }
-}
 
 #[derive(Clone, Copy, Deserialize)]
 #[serde(field_identifier, rename_all = "snake_case")]
@@ -178,13 +177,13 @@ impl SeenMembers {
     }
 }
 
-struct Body<'a> {
+struct Body<'a, 'b> {
     network: &'a Network,
     body_kind: BodyKind,
-    output: Output<'a>,
+    output: &'a mut Output<'b>,
 }
 
-impl<'de> Visitor<'de> for Body<'_> {
+impl<'de> Visitor<'de> for Body<'_, '_> {
     type Value = Write;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -195,24 +194,24 @@ impl<'de> Visitor<'de> for Body<'_> {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Write, A::Error> {
-        let Body { network, body_kind, mut output } = self;
+        let Body { network, body_kind, output } = self;
         let (mut header, mut producer, mut seq, mut seen) = (Header::default(), None, None, SeenMembers::default());
         let (mut is_consecutive, mut history, mut instance) = (false, None::<String>, None::<String>);
         let (mut pipeline, mut previous) = (None, None::<String>);
         while let Some(member) = seen.next(&mut members)? {
             match (member, body_kind) {
-                (Member::Producer, _) => producer = members.next_value()?,
-                (Member::History, _) => history = members.next_value()?,
-                (Member::Previous, _) => previous = members.next_value()?,
-                (Member::Instance, _) => instance = members.next_value()?,
-                (Member::Pipeline, _) => pipeline = members.next_value()?,
-                (Member::Seq, _) => seq = members.next_value()?,
-                (Member::Checkpoint, _) => header.checkpoint = members.next_value()?,
-                (Member::Continued, _) => header.continued = members.next_value::<Option<_>>()?.unwrap_or_default(),
+                (Member::Producer, _) => producer = small(&mut members)?,
+                (Member::History, _) => history = small(&mut members)?,
+                (Member::Previous, _) => previous = small(&mut members)?,
+                (Member::Instance, _) => instance = small(&mut members)?,
+                (Member::Pipeline, _) => pipeline = small(&mut members)?,
+                (Member::Seq, _) => seq = small(&mut members)?,
+                (Member::Checkpoint, _) => header.checkpoint = small(&mut members)?,
+                (Member::Continued, _) => header.continued = small::<_, Option<_>>(&mut members)?.unwrap_or_default(),
                 (Member::Heartbeat, _) => {
-                    output.batch.is_heartbeat = members.next_value::<Option<_>>()?.unwrap_or_default()
+                    output.batch.is_heartbeat = small::<_, Option<_>>(&mut members)?.unwrap_or_default()
                 }
-                (Member::Consecutive, _) => is_consecutive = members.next_value::<Option<_>>()?.unwrap_or_default(),
+                (Member::Consecutive, _) => is_consecutive = small::<_, Option<_>>(&mut members)?.unwrap_or_default(),
                 (Member::IfPositions, _) => {
                     for (source, position) in members.next_value_seed(Seed(Positions(network)))? {
                         if network.sources[source.0].name != output.source.name {
@@ -222,7 +221,7 @@ impl<'de> Visitor<'de> for Body<'_> {
                     }
                 }
                 (Member::Follows, _) => header.follows = members.next_value_seed(Seed(Positions(network)))?,
-                (Member::Transactions, BodyKind::Batch) => members.next_value_seed(Seed(Transactions(&mut output)))?,
+                (Member::Transactions, BodyKind::Batch) => members.next_value_seed(Seed(Transactions(output)))?,
                 (Member::Transactions, _) => return Err(Error::custom("a batch is posted to `batches`")),
                 (_, BodyKind::Transaction) => output.read(member, &mut members)?,
                 (Member::Meta | Member::Alone, BodyKind::Batch) => {
@@ -266,7 +265,7 @@ impl<'de> Visitor<'de> for Body<'_> {
             return Err(Error::custom(format!("a `history` may be {HISTORY_BYTES} bytes")));
         }
         check_header(&header, output.batch.count()).map_err(Error::custom)?;
-        let batch = output.batch.finish(header);
+        let batch = std::mem::take(&mut output.batch).finish(header);
         if batch.header().continued && batch.has_alone() {
             return Err(Error::custom(
                 "a write that is `continued` appears with what follows it, so it cannot be `alone`",
@@ -280,12 +279,14 @@ fn digest(text: &str) -> u64 {
     u64::from_le_bytes(*Sha256::digest(text).first_chunk().expect("a digest is longer"))
 }
 
+fn wrong_count() -> String {
+    format!("a batch has from 1 to {BATCH_TRANSACTIONS} `transactions`")
+}
+
 /// Whether a batch of so many transactions may have this header.
 fn check_header(header: &Header, count: usize) -> Result<(), String> {
     Err(match (&header.idempotency_key, &header.checkpoint) {
-        _ if !(1..=BATCH_TRANSACTIONS).contains(&count) => {
-            format!("a batch has from 1 to {BATCH_TRANSACTIONS} `transactions`")
-        }
+        _ if count == 0 => wrong_count(),
         (Some(idempotency_key), _) if idempotency_key.producer.len() > PRODUCER_BYTES => {
             format!("a producer's name may be {PRODUCER_BYTES} bytes")
         }
@@ -316,6 +317,7 @@ impl<'de> Visitor<'de> for Transactions<'_, '_> {
     fn visit_seq<A: SeqAccess<'de>>(self, mut transactions: A) -> Result<(), A::Error> {
         loop {
             match transactions.next_element_seed(Seed(Transaction(self.0))) {
+                Ok(Some(())) if self.0.batch.count() == BATCH_TRANSACTIONS => return Err(Error::custom(wrong_count())),
                 Ok(Some(())) => self.0.batch.end_transaction(),
                 Ok(None) => return Ok(()),
                 Err(error) => {
@@ -379,7 +381,7 @@ impl<'de> Visitor<'de> for Positions<'_> {
         while let Some(source) = members.next_key_seed(Seed(Name("there is no source", find)))? {
             let place = follows.binary_search_by_key(&source, |&(other, _)| other).err();
             follows
-                .insert(place.ok_or_else(|| Error::custom("this name comes twice"))?, (source, members.next_value()?));
+                .insert(place.ok_or_else(|| Error::custom("this name comes twice"))?, (source, small(&mut members)?));
         }
         Ok(follows)
     }
@@ -410,9 +412,10 @@ impl<'de> Visitor<'de> for Lists<'_, '_> {
             if let Some(key) = key {
                 batch.declare_key(index, key);
             }
-            let required = source.required_columns(index);
+            let (required, room) = (source.required_columns(index), ENTRY_BYTES.saturating_sub(batch.size()));
             batch.push_list(sign, index, |list| {
-                members.next_value_seed(Seed(Rows { relation, required, key, sign, list, row }))
+                let most = list.size() + room;
+                members.next_value_seed(Seed(Rows { relation, required, key, sign, list, most, row }))
             })?;
         }
         Ok(())
@@ -425,6 +428,8 @@ struct Rows<'a> {
     key: Option<&'a [usize]>,
     sign: Sign,
     list: &'a mut Packer,
+    /// The size to which that may grow.
+    most: usize,
     row: &'a mut Vec<u8>,
 }
 
@@ -450,6 +455,9 @@ impl<'de> Visitor<'de> for Rows<'_> {
             }
             self.list.push(self.sign, row);
             self.row.clear();
+            if self.list.size() > self.most {
+                return Err(Error::custom("the write is too large"));
+            }
         }
         Ok(())
     }

@@ -2,15 +2,15 @@
 
 use std::fmt;
 
+use cutwater_api::RawJson;
+use cutwater_datalog::MAX_COLUMNS;
 use cutwater_protocol::log::Scope;
 use cutwater_rows::Type;
 use cutwater_topology::Source;
 use serde::{
-    Deserialize,
+    Deserialize, Deserializer,
     de::{DeserializeSeed, Error, MapAccess, SeqAccess, Visitor, value::MapAccessDeserializer},
 };
-use serde_json::value::RawValue;
-use serde_with::{As, Map, Same};
 
 use super::{Cell, Output, Seed};
 
@@ -101,10 +101,38 @@ struct Clear<'a>(&'a Source);
 /// Without `where` it is refused, so that a slip empties no relation.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Scoped {
+struct Scoped<'a> {
     relation: String,
-    #[serde(deserialize_with = "As::<Map<Same, Same>>::deserialize")]
-    r#where: Vec<(String, Box<RawValue>)>,
+    #[serde(borrow, deserialize_with = "Where::read")]
+    r#where: Vec<(String, RawJson<'a>)>,
+}
+
+/// Its relation may come after it.
+struct Where;
+
+impl Where {
+    fn read<'de, D: Deserializer<'de>>(json: D) -> Result<Vec<(String, RawJson<'de>)>, D::Error> {
+        Seed(Where).deserialize(json)
+    }
+}
+
+impl<'de> Visitor<'de> for Where {
+    type Value = Vec<(String, RawJson<'de>)>;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a map")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Self::Value, A::Error> {
+        let mut given = Vec::new();
+        while let Some(member) = members.next_entry()? {
+            if given.len() == MAX_COLUMNS {
+                return Err(Error::custom("this `where` names more columns than any relation has"));
+            }
+            given.push(member);
+        }
+        Ok(given)
+    }
 }
 
 impl Clear<'_> {
