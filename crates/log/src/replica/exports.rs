@@ -34,6 +34,8 @@ pub(super) struct Exports {
     pins: VecDeque<Pin>,
     /// The one that was used last is at the back.
     cursors: VecDeque<Cursor>,
+    /// A replay holds whole entries, so only one runs at a time. Its job has a clone of this, even if its backup is abandoned.
+    turn: Arc<()>,
 }
 
 struct Pin {
@@ -54,6 +56,8 @@ struct Cursor {
     at: Tip,
     /// That of the first of the pages, which is kept until the next is asked for. The last page of all is empty.
     token: u64,
+    /// The replay and the format of its pages, until it has had its turn.
+    waiting: Option<(Arc<Replay>, u32)>,
     pages: VecDeque<Bytes>,
     /// The others, while they are not being read.
     rest: Option<Pages>,
@@ -120,17 +124,21 @@ impl Exports {
         let pin = self.pins.iter_mut().find(|pin| pin.at == at).expect("a state that is pinned");
         (pin.is_chosen, pin.used) = (true, io.now());
         let (replay, token) = (pin.replay.clone(), io.random() / 2 + 1);
-        let reading =
-            Job::start(io, move || read_ahead(Box::new(replay.run()?.into_pages(format).chain([Ok(Bytes::new())]))));
-        self.cursors.push_back(Cursor {
-            at,
-            token,
-            pages: VecDeque::new(),
-            rest: None,
-            reading: Some(reading),
-            used: io.now(),
-        });
+        let (waiting, pages) = (Some((replay, format)), VecDeque::new());
+        let mut cursor = Cursor { at, token, waiting, pages, rest: None, reading: None, used: io.now() };
+        self.offer_turn(io, &mut cursor);
+        self.cursors.push_back(cursor);
         token
+    }
+
+    fn offer_turn(&self, io: &mut dyn Io, cursor: &mut Cursor) {
+        let Some((replay, format)) = cursor.waiting.take_if(|_| Arc::strong_count(&self.turn) == 1) else { return };
+        let turn = self.turn.clone();
+        cursor.reading = Some(Job::start(io, move || {
+            let image = replay.run();
+            drop(turn);
+            read_ahead(Box::new(image?.into_pages(format).chain([Ok(Bytes::new())])))
+        }));
     }
 
     /// The page that a token names, if it is of one of the cursors.
@@ -142,6 +150,7 @@ impl Exports {
         if std::mem::replace(&mut cursor.token, token) < token {
             cursor.pages.pop_front();
         }
+        self.offer_turn(io, &mut cursor);
         if let Some((pages, rest)) = cursor.reading.as_mut().and_then(Job::finished).transpose()? {
             (cursor.rest, cursor.reading) = ((pages.len() == PAGES_AHEAD).then_some(rest), None);
             cursor.pages.extend(pages);
