@@ -647,3 +647,53 @@ def test_the_console_asks_why_a_row_is_not_there(page, demo):
     why_not("db-1")
     page.get_by_role("button", name="Go on from here").first.click()
     expect(page.locator("#why-tree")).to_contain_text("deleted at infra:3")
+
+
+@pytest.mark.bug(1090)
+def test_a_snapshot_that_is_held_back_says_so(page, demo):
+    open_as(page, demo, "tenant:acme")
+    demo.signal(signal.SIGSTOP, *(node["name"] for node in demo.nodes() if node["name"].startswith("query")))
+    page.reload()
+    expect(page.locator("#answer-held")).to_contain_text("This answer is held back")
+    assert page.locator("#answer tbody tr").count() == 0
+
+
+@pytest.mark.bug(1090)
+def test_a_revoked_token_is_not_called_another_clusters(page, demo):
+    open_as(page, demo, "tenant:acme")
+    refuse = "async () => { const api = await import('./api.js'); ['revoked', 'other'].forEach(api.signOut) }"
+    page.evaluate(refuse)
+    expect(page.locator("#sign-in-problem")).to_have_text("revoked")
+
+
+@pytest.mark.bug(1090)
+def test_fields_mean_what_they_show(page, demo):
+    demo.client("tenant:acme").add_query("low", '.decl q(s: symbol, n: number) .output q q("_", 1). q("a", 2).')
+    open_as(page, demo, "tenant:acme")
+    page.get_by_role("button", name="alarms", exact=True).click()
+    page.get_by_label("Filter").fill("nothing has this")
+    page.get_by_role("button", name="low", exact=True).click()
+    expect(page.locator("#answer td")).to_have_text(['"_"', "1", "a", "2"])
+
+    page.get_by_label("Missing s").fill("_")
+    page.get_by_label("Missing n").fill("2")
+    page.keyboard.press("Enter")
+    expect(page.locator("#why-problem")).to_contain_text("has such a row")
+    page.keyboard.press("Escape")
+
+    name = page.get_by_label("Name", exact=True)
+    for text, is_valid in (".", False), ("..", False), (".a", True):
+        name.fill(text)
+        assert name.evaluate("it => it.checkValidity()") == is_valid
+
+
+@pytest.mark.bug(1090)
+@pytest.mark.parametrize("width", [920, 1280])
+def test_a_small_window_has_room_for_rows_and_columns(page, demo, width):
+    page.set_viewport_size({"width": width, "height": 650})
+    open_as(page, demo, "tenant:acme")
+    ask(page, f'.decl q(s: symbol, n: number) .output q q("{"x" * 900}", n) :- n = range(0, 9).')
+    expect(page.locator("#answer tbody tr")).to_have_count(9)
+    rows, cell = (page.locator(it).bounding_box() for it in ("#rows", "#answer tbody tr:nth-child(3) td.number"))
+    assert cell["x"] + cell["width"] <= rows["x"] + rows["width"] + 1
+    assert cell["y"] + cell["height"] <= rows["y"] + rows["height"] + 1

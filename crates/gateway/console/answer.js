@@ -3,12 +3,14 @@
 import { ask, toJson, watch } from "./api.js";
 import { showDerivation, showRow } from "./derivation.js";
 import { activated, describeCut, find, html, say } from "./dom.js";
-import { clearFreshness, noteEvent, noteStale, noteWaiting } from "./freshness.js";
+import { awaitSnapshot, clearFreshness, noteEvent, noteStale, noteWaiting } from "./freshness.js";
 import { clearTable, startTable } from "./table.js";
 import { drawField, drawValues, valueOf, visible } from "./values.js";
 
 const MAX_EVENTS_SHOWN = 50;
 const MAX_ROWS_PER_EVENT = 12;
+const NUMBER_OR_ANY = { pattern: "-?[0-9]+|_" };
+const GONE = "its query was replaced or deleted";
 
 let current = new AbortController();
 
@@ -45,6 +47,7 @@ export async function watchAnswer({ name, columns }) {
   let cursor, update;
   const open = (row) => showDerivation(name, { row, cursor }, `Why this row is in ${name}`);
   offerWhyNot(name, columns, () => cursor);
+  awaitSnapshot();
   try {
     for await (const event of watch(name, signal)) {
       say("#answer-problem", event.kind === "broken" ? `This answer is not live: ${event.reason}. Trying again…` : "");
@@ -61,18 +64,20 @@ export async function watchAnswer({ name, columns }) {
     }
   } catch (error) {
     clearFreshness();
-    say("#answer-problem", `The watch has ended: ${error.message}`);
+    say("#answer-problem", `The watch has ended: ${error.code === "unknown_query" ? GONE : error.message}`);
     return error;
   }
 }
 
-/** A field for each column, to ask why no row matches at the cursor that is shown. An empty one stands for any value. */
+/** A field for each column, to ask why no row matches at the cursor that is shown. An empty one, or `_`, stands for any value. */
 function offerWhyNot(name, columns, cursor) {
-  const fields = columns.map((it) => drawField(it, { "aria-label": `Missing ${it.name}`, placeholder: `any ${it.name}` }));
+  const fields = columns.map((it) =>
+    drawField(it, { "aria-label": `Missing ${it.name}`, placeholder: `any ${it.name}`, ...(it.type === "number" && NUMBER_OR_ANY) }),
+  );
   find("#absent").replaceChildren(...fields, html("button", { class: "quiet" }, "Why is there no such row?"));
   find("#absent").onsubmit = (event) => {
     event.preventDefault();
-    const row = fields.map((field) => (field.value ? valueOf(field) : null));
+    const row = fields.map((field) => (["", "_"].includes(field.value) ? null : valueOf(field)));
     showDerivation(name, { row, absent: true, cursor: cursor() }, `Why no such row is in ${name}`);
   };
 }

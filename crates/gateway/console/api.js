@@ -27,8 +27,13 @@ export function signIn(token) {
   sessionStorage.token = token.trim();
 }
 
+let isLeaving = false;
+
 /** Starts the page afresh, so that nothing of what the token could see stays on it. */
 export function signOut(reason = "") {
+  // Requests that go out until the page has gone have no token, and are refused for that.
+  if (isLeaving) return;
+  isLeaving = true;
   delete sessionStorage.token;
   sessionStorage.reason = reason;
   location.reload();

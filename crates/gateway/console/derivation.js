@@ -13,6 +13,7 @@ const MAX_AGGREGATED_ROWS = 5;
 const MAX_CAUSES = 5;
 const CAUSES = ["missing", "blocked_by", "outranked", "failed_test"];
 const BEHIND_A_VIEW = "view · only the operator may see how it was derived";
+const CUT_OFF = "The tree is cut off before any cause. Go on from where it ends.";
 const CLOSED_VIEWS = "If the tree ends at a view, only the operator can look further, unless that view is given `explain = true`.";
 
 let latest;
@@ -58,6 +59,7 @@ function showCauses({ nodes }) {
   const heading = (text) => html("li", { class: "faint" }, text);
   const items = causes.map((node) => html("li", {}, drawStep(node)));
   if (items.length) find("#why-causes").append(heading("The likeliest causes"), ...items, heading("How they lead there"));
+  else if (nodes.some(({ kind }) => kind === "truncated")) find("#why-causes").append(heading(CUT_OFF));
   else if (subject() !== "operator") find("#why-causes").append(heading(CLOSED_VIEWS));
 }
 

@@ -17,6 +17,11 @@ export function clearFreshness() {
   show("");
 }
 
+/** A watch begins, whose snapshot may be held back too. */
+export function awaitSnapshot() {
+  timer = setTimeout(showHeldBack, SILENT_MS);
+}
+
 /** Takes a snapshot, a diff or a progress event. */
 export function noteEvent(event) {
   clearTimeout(timer);
@@ -37,7 +42,7 @@ export function noteWaiting({ detail }) {
   showHeldBack(`: ${detail}`);
 }
 
-function showHeldBack(reason = ". It may lack later changes") {
+function showHeldBack(reason = last ? ". It may lack later changes" : "") {
   const since = last ? ` since cut ${last.cut}, at ${last.time.slice(0, 19).replace("T", " ")} UTC` : "";
   show(`This answer is held back${since}${reason}.`);
 }

@@ -120,6 +120,7 @@ function showEditing() {
 
 /** Puts rules into the editor, or a draft in their place, and shows the answer of the query that has this name, if any. */
 function open(name, original, draft) {
+  if (name !== chosen) find("#filter").value = "";
   [chosen, unchanged, draftKey] = [name, original, draft?.key];
   nameField.value = (draft ?? original).name;
   setRules((draft ?? original).text);

@@ -59,5 +59,5 @@ export function offerReads({ name, columns, parameters }) {
     const args = Object.fromEntries(fields.map((field) => [field.name, valueOf(field)]));
     show({ args, order: columns.length ? [(order.isDescending ? "-" : "") + columns[order.column].name] : [] }, []);
   };
-  form.replaceChildren(...fields, html("button", {}, "Read"));
+  form.replaceChildren(...fields.map((field) => html("label", {}, field.name, " ", field)), html("button", {}, "Read"));
 }

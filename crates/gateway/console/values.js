@@ -15,7 +15,7 @@ const showValue = (value) => (typeof value === "string" ? visible(JSON.stringify
 
 /** A value that stands alone. A symbol is quoted only if it could be mistaken. */
 export const showName = (value) =>
-  typeof value === "string" && !/^$|^[" ]| $| {2}/.test(value) && visible(value) === value ? value : showValue(value);
+  typeof value === "string" && !/^_?$|^[" ]| $| {2}/.test(value) && visible(value) === value ? value : showValue(value);
 
 /** The values of a row, with commas between them. */
 export const drawValues = (row) =>

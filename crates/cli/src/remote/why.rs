@@ -139,6 +139,9 @@ fn draw(out: &mut dyn Write, Explanation { cursor, cut_info, nodes }: &Explanati
     if let Some(first) = nodes.iter().find(|node| matches!(node.kind, StepKind::Truncated { .. })) {
         let row = values(&first.row).replace('\'', r"'\''");
         let absent = if first.kind == (StepKind::Truncated { absent: true }) { "--absent " } else { "" };
+        if !absent.is_empty() && !nodes.iter().any(|node| is_cause(&node)) {
+            writeln!(out, "{NOTE}# the tree is cut off before any cause; give a higher --limit{NOTE:#}")?;
+        }
         let flags = format!("{absent}--from {} --at {cursor}", name(first));
         writeln!(out, "{NOTE}# to go on from the first mark, ask for the row '{row}' with {flags}{NOTE:#}")?;
     }

@@ -1,7 +1,7 @@
 //! Ranks the causes of an absence, and cuts its explanation down to the ways to the likeliest.
 //!
 //! The search finds every fact that could make a difference, which may be thousands. Facts that were deleted come first, and of
-//! those the ones that went at a cut at which a view lost a row that is wanted. After that, the fewer *guesses* lie on the way to
+//! those the ones that went at a cut at which a view lost a row that is wanted. The other kinds follow in turns. Within a kind, the fewer *guesses* lie on the way to
 //! a cause, the better: a guess is a step that asks for another row where some do match.
 
 use std::{
@@ -70,6 +70,7 @@ pub(super) fn select(mut nodes: Vec<Node>, losses: &BTreeSet<Cut>, limit: usize)
     break_cycles(&mut nodes);
 
     let is_first = |&(cause, at): &(Cause, usize)| at != 0 && cause != Cause::Unsure && states[at] == State::Open;
+    causes.sort_by_key(|&(cause, at)| (cause > Cause::Deleted).then_some(turns[&at]));
     let first = Vec::from_iter([0].into_iter().chain(causes.into_iter().filter(is_first).map(|(_, at)| at)));
     let (is_first, rest) = (BTreeSet::from_iter(first.clone()), reachable(&nodes));
     renumber(nodes, &Vec::from_iter(first.into_iter().chain(rest.into_iter().filter(|at| !is_first.contains(at)))))

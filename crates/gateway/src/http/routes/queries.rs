@@ -156,6 +156,13 @@ pub(super) async fn register_query(
             StatusCode::OK
         }
         Reply::Registered { created: false } => StatusCode::OK,
+        Reply::Refused(refusal) if refusal.code == ErrorCode::HasParameters => {
+            let why = format!(
+                "a subscription names `{name}`, and cannot follow a query with parameters; take it out of those that \
+                 `GET /v1/subscriptions` lists, or give the new query another name"
+            );
+            return Err(Refusal::new(refusal.code, why).into());
+        }
         other => return Err(other.into_refusal().into()),
     };
     Ok(if warnings.is_empty() {
