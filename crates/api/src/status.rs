@@ -78,6 +78,9 @@ pub struct Status {
     /// Whether log servers have yet to come or go for that, or logs to move.
     #[serde(default)]
     pub scaling_logs: bool,
+    /// Why log servers or logs that are to move have not for some seconds, in sentences. Left out if none waits.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub move_waits: Vec<String>,
     /// A number of log servers that would spread the writes over the hosts that have joined.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub advised_log_servers: Option<u32>,
@@ -169,6 +172,9 @@ pub struct Host {
     pub health: HostHealth,
     /// Whether the operator wants no node on it.
     pub draining: bool,
+    /// Whether it runs with `--no-logs`. If not, this is left out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub no_logs: bool,
     /// The nodes that have left it since its drain began. If none has, this is left out.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub moved: Vec<String>,

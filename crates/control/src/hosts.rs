@@ -85,6 +85,8 @@ struct HostRecord {
     /// Since when it has been in the state that it is in.
     state: (HostState, Instant),
     penalty: Penalty,
+    /// For a log server that has died alone there.
+    log_penalty: Penalty,
 }
 
 /// A time in which a node has been behind its other copies.
@@ -151,8 +153,27 @@ impl Hosts {
 
     /// Whether a node is silent, and so is the supervisor that would start it.
     pub(super) fn is_down_with_host(&self, now: Instant, layout: &Layout, node: NodeId) -> bool {
-        let record = self.hosts.get(&layout.node(node).host);
-        self.seen(now, layout, node).is_none() && record.is_none_or(|record| record.processes(now).is_none())
+        self.seen(now, layout, node).is_none() && !self.is_supervised(now, &layout.node(node).host)
+    }
+
+    /// Whether a host's supervisor is heard.
+    pub(super) fn is_supervised(&self, now: Instant, host: &str) -> bool {
+        self.hosts.get(host).is_some_and(|record| record.processes(now).is_some())
+    }
+
+    /// What keeps a log server from taking part in a move, for which its host must have saved a version of the catalog.
+    pub(super) fn unfitness_of(&self, now: Instant, layout: &Layout, server: NodeId, version: u64) -> Option<&'static str> {
+        match self.seen(now, layout, server) {
+            None => Some("is silent"),
+            Some(Seen { lag: None, .. }) => Some("has yet to catch up"),
+            Some(seen) if seen.disk.is_hung => Some("has a disk that hangs"),
+            Some(seen) => (seen.catalog < version).then_some("is on a host that has not saved the latest catalog"),
+        }
+    }
+
+    /// Whether a log server has lately died alone on a host, as the next may.
+    pub(super) fn has_lost_a_log(&self, now: Instant, host: &str) -> bool {
+        self.hosts.get(host).is_some_and(|record| record.log_penalty.is_in_force(now))
     }
 
     /// Whether a log server is to leave its host.
@@ -213,6 +234,7 @@ impl Hosts {
             is_avoided: record.penalty.is_in_force(now),
             processes: record.processes(now),
             open_files: record.report.open_files,
+            takes_no_logs: record.report.takes_no_logs,
             has_lost_history: false,
         };
         let mut statuses = BTreeMap::from_iter(self.hosts.iter().map(|(name, record)| (name.clone(), status(record))));
@@ -221,6 +243,7 @@ impl Hosts {
             is_avoided: false,
             processes: None,
             open_files: None,
+            takes_no_logs: false,
             has_lost_history: true,
         };
         let heard = self.hosts.values().filter(|record| record.processes(now).is_some());
@@ -294,7 +317,7 @@ impl Hosts {
 
     fn judge(&self, now: Instant, layout: &Layout, host: &str, nodes: &[(NodeId, &Node)]) -> HostState {
         let is_heard = match nodes {
-            [] => self.hosts.get(host).is_some_and(|record| record.processes(now).is_some()),
+            [] => self.is_supervised(now, host),
             _ => nodes.iter().any(|&(node, _)| self.seen(now, layout, node).is_some()),
         };
         let is_slow = |node| self.trailing.get(node).is_some_and(|it| it.lag + CATCHING_UP > it.mean_lag);
@@ -314,6 +337,9 @@ impl Hosts {
             if self.seen(now, layout, id).is_none() {
                 let since = earlier.get(&(id, node.incarnation));
                 self.silent_logs.insert((id, node.incarnation), since.copied().unwrap_or(now));
+                if self.is_dead(now, id, node) && !self.is_host_dead(now, &node.host) {
+                    self.record(now, &node.host).log_penalty.impose(now);
+                }
             }
         }
     }
@@ -342,6 +368,7 @@ impl Hosts {
             supervisor: None,
             report: HostReport::default(),
             state: (HostState::Silent, now),
+            log_penalty: penalty.clone(),
             penalty,
         })
     }

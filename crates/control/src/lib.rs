@@ -307,6 +307,7 @@ impl Controller {
             gaps: cuts.failed.iter().map(|(&program, failed)| (program, failed.gaps.clone())).collect(),
             nodes,
             hosts: self.mover.hosts.statuses(now),
+            move_waits: self.mover.waits.lasting(),
             archives: cuts.archives.clone(),
             retention: self.retention,
         }))

@@ -17,23 +17,24 @@
 //! server needs both others, as the fence does. Reports of an earlier incarnation never count, and a step is
 //! void if any other has been taken since it was planned, so two leaders cannot move two replicas at once either.
 //!
-//! A log server moves in two steps. It is marked as leaving, and moves once both others report that they have taken over from it, so
-//! that it has no write's second copy. The mark is taken back as soon as it could not move, as its logs may be doing without it.
-//! So it is while another replica's disk hangs. It goes only to a disk with room for it, as one that is short refuses all its logs' writes.
+//! A log server moves in [two steps](log_servers), to [a host that suits it](log_hosts). If it cannot, [the status says why](waits).
 
 mod gateways;
+mod log_hosts;
+mod log_servers;
 mod logs;
 mod retirement;
 mod separation;
+mod waits;
 
 use std::{collections::BTreeSet, time::Duration};
 
 use cutwater_runtime::{Incarnation, Instant, NodeId};
 use cutwater_topology::{
-    Balancer, Catalog, Cut, Duty, Family, Host, Layout, Member, Node, NodeKind, Placed, PlacementError, Shard,
+    Balancer, Catalog, Cut, Duty, Family, Host, Layout, LogSet, Member, Node, NodeKind, Placed, PlacementError, Shard,
 };
 
-use self::logs::LogMover;
+use self::{log_servers::Departure, logs::LogMover, waits::Waits};
 use super::{
     health::Health,
     hosts::{FRESH, Hosts, LogDisk},
@@ -69,8 +70,7 @@ pub(super) struct Mover {
     next_look: Instant,
     /// The cut at its last look as a follower, and when that was.
     followed: (Cut, Instant),
-    /// The log servers that were last found to wait for a disk with room.
-    unfitting: BTreeSet<NodeId>,
+    pub(super) waits: Waits,
 }
 
 impl Mover {
@@ -86,7 +86,7 @@ impl Mover {
             version: (0, Instant::START),
             next_look: Instant::START,
             followed: (Cut(0), Instant::START),
-            unfitting: BTreeSet::new(),
+            waits: Waits::default(),
         }
     }
 
@@ -94,6 +94,7 @@ impl Mover {
     pub(super) fn follow(&mut self, now: Instant, layout: &Layout, cut: Cut) {
         if cut != self.followed.0 && now >= self.followed.1 + INTERVAL {
             self.followed = (cut, now);
+            self.waits = Waits::default();
             self.hosts.watch(now, layout, &layout.families());
         }
     }
@@ -128,28 +129,22 @@ impl Mover {
             self.last_ample = now;
         }
         plan.evacuate(&families, unchanged_for);
-        for &server in plan.unfitting.difference(&self.unfitting) {
-            let (node, needed) = (&layout.node(server).name, plan.bytes_needed_by(server));
-            tracing::warn!(
-                node,
-                needed,
-                "a log server waits for a host that has so many bytes free above the low watermark"
-            );
-        }
-        self.unfitting = std::mem::take(&mut plan.unfitting);
         if catalog.logs.moving.is_some() && !plan.leaving.is_empty() {
             return Some(self.logs.conclude(catalog, &Default::default()));
         }
-        if plan.moves.is_empty() && plan.leaving == catalog.leaving {
+        let is_at_rest = plan.moves.is_empty() && plan.leaving == catalog.leaving;
+        let step = is_at_rest.then(|| {
             let step = plan.retire().map(Ok).or_else(|| plan.scale_gateways(&families, unchanged_for));
-            let step = step.or_else(|| plan.reshard(unchanged_for)).or_else(|| plan.scale_logs(&self.logs));
-            if let Some(step) = step.or_else(|| catalog.add_relays()) {
-                return or_log(step);
-            }
-            if now - self.calm_since >= if self.is_separating { INTERVAL } else { self.calm_needed } {
-                self.calm_since = now;
-                self.is_separating = plan.balance(now - self.last_ample >= self.calm_needed);
-            }
+            let step = step.or_else(|| plan.reshard(unchanged_for)).or_else(|| plan.scale_logs(&mut self.logs));
+            step.or_else(|| catalog.add_relays())
+        });
+        self.waits.update(now, std::mem::take(&mut plan.waits));
+        if let Some(step) = step.flatten() {
+            return or_log(step);
+        }
+        if is_at_rest && now - self.calm_since >= if self.is_separating { INTERVAL } else { self.calm_needed } {
+            self.calm_since = now;
+            self.is_separating = plan.balance(now - self.last_ample >= self.calm_needed);
         }
         for &(node, host) in &plan.moves {
             let Node { name, host: from, .. } = layout.node(node);
@@ -190,8 +185,10 @@ struct Plan<'a> {
     moves: Vec<(NodeId, usize)>,
     /// The log servers that are to be marked as leaving, or to stay so.
     leaving: BTreeSet<NodeId>,
-    /// Those that would be, if a disk had room for them.
-    unfitting: BTreeSet<NodeId>,
+    /// The sets that are starting, and have a server that must leave its host.
+    failed_sets: BTreeSet<LogSet>,
+    /// Why log servers or logs that are to move do not.
+    waits: BTreeSet<String>,
 }
 
 impl<'a> Plan<'a> {
@@ -227,8 +224,8 @@ impl<'a> Plan<'a> {
         let is_member = |it: &Member| !it.is_draining && !catalog.is_joining(&it.host.name);
         let is_open = layout.hosts.iter().map(|it| is_member(it) && hosts.can_take_nodes(now, &it.host.name)).collect();
         let balancer = Balancer::new(machines, placed);
-        let (moves, leaving, unfitting) = Default::default();
-        Some(Plan { now, catalog, layout, hosts, balancer, nodes, is_open, rebuilding, moves, leaving, unfitting })
+        let (moves, leaving, failed_sets, waits) = Default::default();
+        Some(Plan { now, catalog, layout, hosts, balancer, nodes, is_open, rebuilding, moves, leaving, failed_sets, waits })
     }
 
     fn evacuate(&mut self, families: &[Family], unchanged_for: Duration) {
@@ -256,12 +253,16 @@ impl<'a> Plan<'a> {
                         || self.is_stranded(copies, worker);
                     let home = self.home_to_return_to(id, copies).filter(|_| !lacks_port);
                     let is_to_move = is_to_leave || home.is_some() || crowded == Some(copy);
-                    if is_to_move && !must_wait && self.can_spare(copies, copy, worker) {
-                        let suited = home.map_or_else(|| self.hosts_for(id, copies, is_to_leave), |home| vec![home]);
-                        match kind {
-                            NodeKind::Log { .. } => self.hand_over(index, copies, suited, is_unsettled),
-                            _ => self.move_away(index, suited),
-                        }
+                    if is_to_move && matches!(kind, NodeKind::Log { .. }) {
+                        self.move_log_server(index, copies, Departure { must_leave: is_to_leave, must_wait, is_unsettled });
+                    } else if is_to_move && !must_wait && self.can_spare(copies, copy, worker) {
+                        let suited = match home {
+                            Some(home) => vec![home],
+                            None if is_to_leave => self.open_hosts(),
+                            None => self.hosts_further_from_siblings(id, copies),
+                        };
+                        let host = self.destination(index, suited);
+                        self.moves.extend(host.map(|host| (id, host)));
                     }
                 }
             }
@@ -284,106 +285,32 @@ impl<'a> Plan<'a> {
             && copies.iter().all(|copy| self.hosts.is_down_with_host(self.now, self.layout, copy[worker]))
     }
 
-    /// Takes a log server that could move through its two steps. The others must have the catalog, unless that `is_new`.
-    fn hand_over(&mut self, index: usize, copies: &[Vec<NodeId>], suited: Vec<usize>, is_new: bool) {
-        let id = self.nodes[index];
-        let others = copies.iter().filter(|copy| copy[0] != id);
-        let others = Vec::from_iter(others.filter_map(|copy| self.hosts.seen(self.now, self.layout, copy[0])));
-        let both_know = others.iter().all(|seen| seen.catalog >= self.catalog.version);
-        let Some(host) = (both_know || is_new).then(|| self.destination(index, suited)).flatten() else { return };
-        if self.catalog.leaving.contains(&id) && both_know && !others.iter().any(|seen| seen.is_taking_over) {
-            self.moves.push((id, host));
-        } else {
-            self.leaving.insert(id);
-        }
-    }
-
     /// Whether a copy, or this one of its workers, can start afresh without a loss.
     fn can_spare(&self, copies: &[Vec<NodeId>], copy: usize, worker: usize) -> bool {
         let lag = |copy: usize| self.hosts.lag_as_substitute(self.now, self.layout, &[copies[copy][worker]]);
-        let mut others = (0..copies.len()).filter(|&other| other != copy).map(lag);
+        let mut others = (0..copies.len()).filter(|&other| other != copy).filter_map(lag);
         let own = self.hosts.lag(self.now, self.layout, &[copies[copy][worker]]);
-        match (&self.layout.node(copies[copy][0]).kind, own) {
-            (NodeKind::Log { .. }, _) => {
-                let is_hung = |other: usize| other != copy && self.disk_of(copies[other][0]).is_hung;
-                others.all(|lag| lag.is_some()) && !(0..copies.len()).any(is_hung)
-            }
-            (_, None) => true,
-            (_, Some(own)) => {
-                self.has_room() && (copies.len() == 1 || others.flatten().any(|lag| lag <= own + CAUGHT_UP))
-            }
-        }
+        own.is_none_or(|own| self.has_room() && (copies.len() == 1 || others.any(|lag| lag <= own + CAUGHT_UP)))
     }
 
     fn disk_of(&self, server: NodeId) -> LogDisk {
         self.hosts.seen(self.now, self.layout, server).map(|seen| seen.disk).unwrap_or_default()
     }
 
-    /// What a log server will need once it has caught up, going by the other replicas of its logs.
-    fn bytes_needed_by(&self, server: NodeId) -> u64 {
-        let others = self.layout.set_of(server).into_iter().filter(|&other| other != server);
-        // A replica that has yet to report has no need.
-        others.map(|other| self.disk_of(other).needed).filter(|&needed| needed > 0).min().unwrap_or(0)
+    fn open_hosts(&self) -> Vec<usize> {
+        (0..self.layout.hosts.len()).filter(|&host| self.is_open[host]).collect()
     }
 
-    /// What a log server has yet to take of its host's disk, or to put in reserve.
-    fn bytes_to_come(&self, server: NodeId) -> u64 {
-        let is_filling = self.hosts.lag(self.now, self.layout, &[server]).is_none();
-        self.bytes_needed_by(server).saturating_sub(if is_filling { 0 } else { self.disk_of(server).needed })
-    }
-
-    /// Whether a host's disk would stay above the low watermark with a log server, beside those that are there or on their way.
-    /// Only those know their reserves, which the supervisor counts as free.
-    fn fits(&self, server: NodeId, host: usize) -> bool {
-        let name = &self.layout.hosts[host].host.name;
-        let Some(free) = self.hosts.free_bytes(name) else { return false };
-        let present = || self.layout.nodes_on(name).map(|(id, _)| id);
-        let available = present().filter_map(|id| self.disk_of(id).available).fold(free, u64::min);
-        let planned = self.moves.iter().filter(|&&(_, to)| to == host).map(|&(id, _)| id);
-        let arriving = planned.chain([server]).map(|id| self.bytes_needed_by(id));
-        let needed = present().map(|id| self.bytes_to_come(id)).chain(arriving).sum();
-        available >= self.catalog.network().limits.log_low_watermark.saturating_add(needed)
-    }
-
-    fn move_away(&mut self, index: usize, suited: Vec<usize>) {
-        let host = self.destination(index, suited);
-        self.moves.extend(host.map(|host| (self.nodes[index], host)));
-    }
-
-    /// Where a node may go. Unless it `must_leave`, that is only further from its siblings.
-    ///
-    /// A log's replicas share a host or a zone only for want of others, and not as one of those is down for a while. But one that leaves
-    /// unasked shares a zone rather than wait for a dead host. It shares no host for that, whose disk would be a write's only one.
-    fn hosts_for(&self, id: NodeId, copies: &[Vec<NodeId>], must_leave: bool) -> Vec<usize> {
-        let (layout, separates) = (self.layout, self.separates(id, copies));
-        let siblings = || copies.iter().filter(|copy| copy[0] != id).map(|copy| layout.node(copy[0]));
-        let shares = |host: usize| {
-            let Host { name, zone } = &layout.hosts[host].host;
-            (siblings().any(|it| it.host == *name), siblings().any(|it| it.zone.is_some() && it.zone == *zone))
-        };
-        let members = || (0..layout.hosts.len()).filter(|&host| !layout.hosts[host].is_draining);
-        let takes_logs = |&host: &usize| {
-            let name = &layout.hosts[host].host.name;
-            !(self.leaves_unasked(id) && self.hosts.is_host_dead(self.now, name) || self.hosts.takes_no_logs(name))
-        };
-        let least_at_hand = members().filter(takes_logs).map(shares).min().filter(|&(shares_host, _)| !shares_host);
-        let least = least_at_hand.or_else(|| members().map(shares).min());
-        let is_log = matches!(layout.node(id).kind, NodeKind::Log { .. });
-        let is_apart =
-            |&host: &usize| self.is_open[host] && (!is_log || takes_logs(&host) && Some(shares(host)) == least);
-        (0..layout.hosts.len()).filter(is_apart).filter(|&host| must_leave || separates(host)).collect()
+    /// A node's own host, if it is to stay there and something else has its port.
+    fn host_for_another_port(&self, id: NodeId) -> Option<usize> {
+        let own = Some(self.host_of(id)).filter(|&own| !self.layout.hosts[own].is_draining);
+        own.filter(|_| self.hosts.wanted_port(self.now, self.layout, id).is_some())
     }
 
     fn destination(&mut self, index: usize, suited: Vec<usize>) -> Option<usize> {
-        let (id, layout) = (self.nodes[index], self.layout);
-        let own = layout.host_index(&layout.node(id).host).filter(|&own| !layout.hosts[own].is_draining);
-        if own.is_some() && self.hosts.wanted_port(self.now, layout, id).is_some() {
-            return own;
-        }
-        let is_log = matches!(layout.node(id).kind, NodeKind::Log { .. });
-        let (suited, small): (BTreeSet<_>, _) = suited.into_iter().partition(|&host| !is_log || self.fits(id, host));
-        self.unfitting.extend((suited.is_empty() && !small.is_empty()).then_some(id));
-        self.balancer.destination(index, |host| suited.contains(&host))
+        let suited = BTreeSet::from_iter(suited);
+        self.host_for_another_port(self.nodes[index])
+            .or_else(|| self.balancer.destination(index, |host| suited.contains(&host)))
     }
 
     /// Says whether copies may be left to part.

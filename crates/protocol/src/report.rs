@@ -234,6 +234,9 @@ pub struct HostStatus {
     pub processes: Option<usize>,
     /// How many files each may open, by the last that was heard of it.
     pub open_files: Option<u64>,
+    /// Whether it had `--no-logs` then.
+    #[serde(default)]
+    pub takes_no_logs: bool,
     /// Whether it knows of a history that the cluster has lost. The catalog may then not list it.
     pub has_lost_history: bool,
 }

@@ -36,6 +36,8 @@ mod host_machine;
 mod hosts;
 mod images;
 mod impostors;
+#[cfg(test)]
+mod log_hosts;
 mod log_moves;
 #[cfg(test)]
 mod lost_in_a_move;

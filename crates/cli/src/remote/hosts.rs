@@ -69,10 +69,10 @@ impl Drain {
         let name = self.host.split('@').next().unwrap_or_default();
         let before: Status = serde_json::from_value(client.status()?)?;
         client.drain(name)?;
-        let others = before.hosts.iter().filter(|host| !host.draining && host.name != name);
+        let others = before.hosts.iter().filter(|host| !host.draining && !host.no_logs && host.name != name);
         let (silent, heard): (Vec<_>, Vec<_>) = others.partition(|host| host.health == HostHealth::Silent);
-        if silent.len() + heard.len() < LOG_REPLICAS {
-            tell!("with {} left, a log will have several replicas on one", counted(silent.len() + heard.len(), "host"));
+        if let left @ 1..LOG_REPLICAS = silent.len() + heard.len() {
+            tell!("with {} left for the logs, a log will have several replicas on one", counted(left, "host"));
         }
         for Host { name, .. } in silent {
             tell!("{name} is silent, and a log server may wait for it; if it will not return, drain it too");
@@ -176,16 +176,21 @@ impl Scale {
     }
 }
 
-/// Reads the status until nothing is `awaited`.
+/// Reads the status until nothing is `awaited`, and tells why a move is held up.
 fn wait(client: Client, mut awaited: impl FnMut(&Status) -> Result<Vec<String>>) -> Result<()> {
     let client = client.with_timeout(OUTAGE);
     let spinner = ProgressBar::new_spinner().with_style(ProgressStyle::with_template("{spinner} {msg} ({elapsed})")?);
+    let mut told = BTreeSet::new();
     loop {
         let status = client.status().context("the change goes on; run this again to wait for it")?;
-        let awaited = awaited(&serde_json::from_value(status)?)?;
+        let status: Status = serde_json::from_value(status)?;
+        let awaited = awaited(&status)?;
         if awaited.is_empty() {
             spinner.finish_and_clear();
             return Ok(());
+        }
+        for why in status.move_waits.into_iter().filter(|why| told.insert(why.clone())) {
+            spinner.suspend(|| tell!("{why}"));
         }
         spinner.set_message(format!("waiting for {}", some_of(&awaited)));
         thread::sleep(POLL_INTERVAL);

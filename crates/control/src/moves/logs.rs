@@ -2,8 +2,10 @@
 //!
 //! Logs move a few at a time, and only while all their servers, old and new, and those of the cut log are well and have saved the catalog.
 //! A move that is held up is concluded without them, as a log takes no write while it is sealed. So is one during which a server is to move.
+//!
+//! A new set gets logs once all three of its servers run. If one has to leave its host before that, the set is dropped and placed anew.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
 
 use cutwater_protocol::{
     Position,
@@ -12,7 +14,7 @@ use cutwater_protocol::{
 use cutwater_runtime::{Instant, NodeId};
 use cutwater_topology::{Arrival, Catalog, Duty, LogMove, LogSet, Placed, PlacementError, Publisher, SourceId};
 
-use super::{Plan, SERVER_COST};
+use super::{Plan, SERVER_COST, log_hosts::Seeker};
 use crate::{health::Health, hosts::Hosts};
 
 /// One move has at most so many logs, and no more after the one that takes it to this size.
@@ -37,6 +39,8 @@ pub(crate) struct LogMover {
     /// The last version that has begun, sealed or concluded a move, and since when that has been known.
     changed: (u64, Instant),
     pause: Duration,
+    /// By host, a port that was free when that of a new server was not.
+    free_ports: BTreeMap<String, u16>,
 }
 
 /// A source, as its leader has last reported it.
@@ -60,7 +64,7 @@ struct Weighed {
 
 impl LogMover {
     pub(super) fn new() -> Self {
-        LogMover { loads: BTreeMap::new(), changed: (0, Instant::START), pause: Duration::ZERO }
+        LogMover { loads: BTreeMap::new(), changed: (0, Instant::START), pause: Duration::ZERO, free_ports: BTreeMap::new() }
     }
 
     pub(crate) fn on_report(&mut self, now: Instant, report: &Report) {
@@ -112,7 +116,8 @@ impl LogMover {
             return Some(self.conclude(catalog, &BTreeMap::new()));
         }
         let are_near = to.iter().all(|(&source, set)| set.iter().all(|&it| transit(it, source) == Some(Transit::Near)));
-        (are_near && servers.all(|server| is_ready(now, catalog, hosts, server))).then(|| catalog.seal_logs())
+        let is_ready = |server| hosts.unfitness_of(now, layout, server, catalog.logs.changed_in).is_none();
+        (are_near && servers.all(is_ready)).then(|| catalog.seal_logs())
     }
 
     pub(super) fn conclude(&mut self, catalog: &Catalog, arrived: &BTreeMap<SourceId, Arrival>) -> Catalog {
@@ -144,12 +149,6 @@ fn concerned(catalog: &Catalog, source: SourceId, to: LogSet) -> impl Iterator<I
     [Publisher::Source(source), Publisher::Cuts].into_iter().flat_map(|log| catalog.layout.copies(log)).chain(to)
 }
 
-/// Whether a log server is well, and would know after a restart where the logs are.
-fn is_ready(now: Instant, catalog: &Catalog, hosts: &Hosts, server: NodeId) -> bool {
-    let seen = hosts.seen(now, &catalog.layout, server);
-    seen.is_some_and(|seen| seen.lag.is_some() && !seen.disk.is_hung && seen.catalog >= catalog.logs.changed_in)
-}
-
 /// Which logs go where, the heaviest first: all that are in none of the `sets`, and those that leave a set with much more than another.
 fn spread(mut logs: Vec<Weighed>, sets: &[LogSet]) -> Vec<(SourceId, LogSet)> {
     let mut loads = BTreeMap::from_iter(sets.iter().map(|&set| (set, 0.0)));
@@ -170,67 +169,113 @@ fn spread(mut logs: Vec<Weighed>, sets: &[LogSet]) -> Vec<(SourceId, LogSet)> {
 
 impl Plan<'_> {
     /// The next step towards what the operator has asked for, unless logs or servers are moving.
-    pub(super) fn scale_logs(&mut self, mover: &LogMover) -> Option<Result<Catalog, PlacementError>> {
-        let (now, catalog, hosts) = (self.now, self.catalog, self.hosts);
+    pub(super) fn scale_logs(&mut self, mover: &mut LogMover) -> Option<Result<Catalog, PlacementError>> {
+        let (now, catalog) = (self.now, self.catalog);
         let asked_in = catalog.logs.asked_in.filter(|_| catalog.logs.moving.is_none() && catalog.leaving.is_empty())?;
+        if !self.failed_sets.is_empty() {
+            return Some(Ok(self.drop_failed_sets(mover)));
+        }
         let (sets, wanted) = (self.layout.log_sets(), catalog.wanted_log_sets());
         if sets.len() < wanted {
-            return Some(catalog.add_log_sets(&self.place_log_sets(wanted - sets.len())?));
+            return self.add_log_sets(wanted - sets.len(), mover);
         }
-        let is_ready = |server| is_ready(now, catalog, hosts, server);
         let starting = Vec::from_iter(sets[..wanted].iter().copied().filter(|set| catalog.logs.starting.contains(set)));
         if !starting.is_empty() {
-            return starting.as_flattened().iter().copied().all(is_ready).then(|| Ok(catalog.open_log_sets(&starting)));
+            return self.are_ready(starting.concat()).then(|| Ok(catalog.open_log_sets(&starting)));
         }
+        mover.free_ports.clear();
         let moves = spread(mover.weigh(catalog, asked_in), &catalog.sets_for_sources());
         if moves.is_empty() {
             let step = match &sets[wanted..] {
                 [] => catalog.finish_scaling_logs(),
                 surplus => catalog.drop_log_sets(surplus),
             };
-            return sets[..wanted].as_flattened().iter().copied().all(is_ready).then_some(Ok(step));
+            return self.are_ready(sets[..wanted].concat()).then_some(Ok(step));
         }
         let (mut to, mut bytes) = (BTreeMap::new(), 0);
-        for (source, set) in moves.into_iter().filter(|_| now - mover.changed.1 >= mover.pause) {
+        for (source, set) in moves {
             // Sets may share a disk, and a log needs about as much again in reserve.
             let needed = catalog.network().limits.log_low_watermark + 2 * (bytes + mover.stored_bytes(source));
-            let fits = set.iter().all(|&server| self.disk_of(server).available >= Some(needed));
-            if fits
-                && to.len() < LOGS_PER_MOVE
+            if to.len() < LOGS_PER_MOVE
                 && bytes < BYTES_PER_MOVE
-                && concerned(catalog, source, set).all(is_ready)
+                && self.are_ready(concerned(catalog, source, set))
+                && self.have_room(set, needed)
             {
                 to.insert(source, set);
                 bytes += mover.stored_bytes(source);
             }
         }
+        if !to.is_empty() && now - mover.changed.1 < mover.pause {
+            self.waits.insert("the logs wait to move again, as their last move was cut short".to_owned());
+            return None;
+        }
         (!to.is_empty()).then(|| Ok(catalog.begin_log_move(to)))
     }
 
+    /// Whether these servers are well, and would know after a restart where the logs are. If not, the wait is noted.
+    fn are_ready(&mut self, servers: impl IntoIterator<Item = NodeId>) -> bool {
+        let (now, layout, hosts, version) = (self.now, self.layout, self.hosts, self.catalog.logs.changed_in);
+        self.wait_for_none(servers, |server| hosts.unfitness_of(now, layout, server, version))
+    }
+
+    /// Likewise, whether each has so many bytes available.
+    fn have_room(&mut self, set: LogSet, needed: u64) -> bool {
+        let short = set.map(|server| (self.disk_of(server).available < Some(needed)).then_some(server));
+        self.wait_for_none(short.into_iter().flatten(), |_| Some("has too little room"))
+    }
+
+    fn wait_for_none(
+        &mut self,
+        servers: impl IntoIterator<Item = NodeId>,
+        trouble: impl Fn(NodeId) -> Option<&'static str>,
+    ) -> bool {
+        let describe = |server| {
+            let (node, trouble) = (self.layout.node(server), trouble(server)?);
+            Some(format!("the logs wait to move, as {} on {} {trouble}", node.name, node.host))
+        };
+        let waits = Vec::from_iter(servers.into_iter().filter_map(describe));
+        let is_free = waits.is_empty();
+        self.waits.extend(waits);
+        is_free
+    }
+
+    fn drop_failed_sets(&self, mover: &mut LogMover) -> Catalog {
+        let failed = Vec::from_iter(self.failed_sets.iter().copied());
+        for &server in failed.as_flattened() {
+            let node = self.layout.node(server);
+            tracing::warn!(node = node.name, "a new log server is dropped, as its set cannot start where it is");
+            mover.free_ports.extend(self.hosts.wanted_port(self.now, self.layout, server).map(|it| (node.host.clone(), it)));
+        }
+        self.catalog.drop_log_sets(&failed)
+    }
+
+    fn add_log_sets(&mut self, count: usize, mover: &LogMover) -> Option<Result<Catalog, PlacementError>> {
+        let hosts = self.place_log_sets(count)?;
+        Some(self.catalog.add_log_sets(&hosts).map(|mut next| {
+            for server in next.layout.log_sets().split_off(self.layout.log_sets().len()).concat() {
+                let free = mover.free_ports.get(&next.layout.node(server).host);
+                free.into_iter().for_each(|&port| next.raise_port(server, port));
+            }
+            next
+        }))
+    }
+
     /// For each new set, the hosts of its servers. Those would rather be where there is no other log server.
-    fn place_log_sets(&mut self, count: usize) -> Option<Vec<[usize; 3]>> {
-        let (layout, mut sets) = (self.layout, Vec::new());
-        let hosts = layout.log_sets().into_iter().flatten().filter_map(|id| layout.host_index(&layout.node(id).host));
-        let mut used = Vec::from_iter(hosts);
+    pub(super) fn place_log_sets(&mut self, count: usize) -> Option<Vec<[usize; 3]>> {
+        let mut used = BTreeSet::from_iter(self.layout.log_sets().into_iter().flatten().map(|id| self.host_of(id)));
+        let mut sets = Vec::new();
         // There are no more families than nodes.
-        for family in (layout.nodes.len()..).take(count) {
+        for family in (self.layout.nodes.len()..).take(count) {
             let mut set = [0; 3];
             for copy in 0..set.len() {
-                let can_start = |host: usize| {
-                    let member = &layout.hosts[host];
-                    let name = &member.host.name;
-                    !(member.is_draining || self.catalog.is_joining(name) || self.hosts.takes_no_logs(name))
-                        && self.hosts.can_start_nodes(self.now, name)
-                };
+                let suited = self.hosts_for_log(Seeker::New(&set[..copy]));
+                let describe = |why| format!("a log server waits for a host, as a new set is to start: {why}");
+                let suited = suited.map_err(|why| self.waits.insert(describe(why))).ok()?;
                 let node =
                     Placed { host: 0, cost: SERVER_COST, family: Some(family), copy, duty: Duty::Log, movable: false };
-                set[copy] = self.balancer.add(node, can_start, |host| can_start(host) && !used.contains(&host))?;
-                used.push(set[copy]);
-                // As for a server that moves, a host that is down for a while is no reason to share one.
-                let members = layout.hosts.iter().filter(|member| !member.is_draining).count();
-                if set[..copy].contains(&set[copy]) && members > copy {
-                    return None;
-                }
+                let suits = |host| suited.contains(&host);
+                set[copy] = self.balancer.add(node, suits, |host| suits(host) && !used.contains(&host))?;
+                used.insert(set[copy]);
             }
             sets.push(set);
         }

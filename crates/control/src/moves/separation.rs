@@ -6,7 +6,7 @@
 use cutwater_runtime::NodeId;
 use cutwater_topology::{Host, NodeKind};
 
-use super::Plan;
+use super::{Plan, log_hosts::Seeker};
 
 impl Plan<'_> {
     /// The copy of a family that is to get away from the others, if any is. A log server that is `marked` as leaving stays the one.
@@ -19,8 +19,7 @@ impl Plan<'_> {
         if kind.moves_by_itself() && !has_workers || marked.is_none() && !copies.iter().all(stays) {
             return None;
         }
-        let can_gain =
-            |&id: &NodeId| (0..layout.hosts.len()).filter(|&it| self.is_open[it]).any(self.separates(id, copies));
+        let can_gain = |&id: &NodeId| !self.hosts_further_from_siblings(id, copies).is_empty();
         let candidates = (0..copies.len()).filter(|&copy| marked.is_none_or(|marked| copies[copy][0] == marked));
         // Of a host's gateways, clients are most likely to have been given the first.
         candidates
@@ -28,8 +27,19 @@ impl Plan<'_> {
             .max_by_key(|&copy| layout.node(copies[copy][0]).port)
     }
 
+    /// Those that could take a node now.
+    pub(super) fn hosts_further_from_siblings(&self, id: NodeId, copies: &[Vec<NodeId>]) -> Vec<usize> {
+        let separates = self.separates(id, copies);
+        let mut hosts = Vec::from_iter((0..self.layout.hosts.len()).filter(|&it| self.is_open[it] && separates(it)));
+        if matches!(self.layout.node(id).kind, NodeKind::Log { .. }) && !hosts.is_empty() {
+            let suited = self.hosts_for_log(Seeker::Crowded(id)).unwrap_or_default();
+            hosts.retain(|host| suited.contains(host));
+        }
+        hosts
+    }
+
     /// Says of each host whether a node would there be further from its siblings.
-    pub(super) fn separates(&self, id: NodeId, copies: &[Vec<NodeId>]) -> impl Fn(usize) -> bool {
+    fn separates(&self, id: NodeId, copies: &[Vec<NodeId>]) -> impl Fn(usize) -> bool {
         let (layout, node) = (self.layout, self.layout.node(id));
         let others = copies.iter().filter(|copy| !copy.contains(&id)).flatten();
         let siblings = Vec::from_iter(others.map(|&sibling| layout.node(sibling)));

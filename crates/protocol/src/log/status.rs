@@ -56,6 +56,9 @@ pub struct Status {
     pub nodes: BTreeMap<NodeId, Option<NodeStatus>>,
     /// By name.
     pub hosts: BTreeMap<String, HostStatus>,
+    /// Why log servers or logs that are to move do not, in sentences.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub move_waits: Vec<String>,
     /// The archives that it has noted.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub archives: Vec<ArchiveNote>,

@@ -160,6 +160,7 @@ pub(super) fn describe_hosts(catalog: &Catalog, reported: &log::Status) -> Vec<s
             zone: host.zone.clone(),
             health,
             draining: *is_draining,
+            no_logs: reported.is_some_and(|reported| reported.takes_no_logs),
             moved: catalog.drained_from(&host.name).map(|node| node.name.clone()).collect(),
             avoided: reported.is_some_and(|reported| reported.is_avoided),
             nodes: nodes.get(&host.name).copied().unwrap_or(0),

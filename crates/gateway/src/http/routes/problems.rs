@@ -204,6 +204,7 @@ fn of_placement(status: &Status, found: &mut Vec<ClusterProblem>) {
     } else if let Some(count) = status.advised_log_servers {
         add(format!("hosts have joined; to spread the writes over them, run `cutwater scale --log-servers {count}`"));
     }
+    status.move_waits.iter().cloned().for_each(add);
 }
 
 fn quote(name: &str) -> String {

@@ -222,6 +222,7 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
         wanted_shards: layout.wanted_shards.unwrap_or(layout.shards),
         wanted_log_servers: 3 * catalog.wanted_log_sets() as u32,
         scaling_logs: catalog.logs.asked_in.is_some(),
+        move_waits: status.move_waits.clone(),
         advised_log_servers: catalog.advised_log_servers(),
         wanted_gateways: catalog.wanted_gateways.unwrap_or_else(|| layout.gateways().len() as u32),
         hosts: super::hosts::describe_hosts(catalog, status),
