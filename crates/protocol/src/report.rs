@@ -204,6 +204,9 @@ pub struct SourceReport {
     pub transaction_bytes: u64,
     /// Some of the producers that hold it out of the cuts, with a `continued` write.
     pub holders: Vec<String>,
+    /// That of its last entry's term.
+    #[serde(default)]
+    pub generation: u64,
 }
 
 /// How far a node has come.

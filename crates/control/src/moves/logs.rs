@@ -9,7 +9,7 @@ use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
 
 use cutwater_protocol::{
     Position,
-    report::{Report, Transit},
+    report::{Report, SourceReport, Transit},
 };
 use cutwater_runtime::{Instant, NodeId};
 use cutwater_topology::{Arrival, Catalog, Duty, LogMove, LogSet, Placed, PlacementError, Publisher, SourceId};
@@ -50,6 +50,7 @@ struct Load {
     /// In bytes a second.
     rate: f64,
     stored_bytes: u64,
+    generation: u64,
 }
 
 /// A log, for the choice of its set.
@@ -69,12 +70,12 @@ impl LogMover {
 
     pub(crate) fn on_report(&mut self, now: Instant, report: &Report) {
         for (source, report) in &report.sources {
-            let (position, stored_bytes) = (report.position, report.stored_bytes);
-            let load = self.loads.entry(*source).or_insert(Load { at: now, position, rate: 0.0, stored_bytes });
+            let &SourceReport { position, stored_bytes, generation, .. } = report;
+            let load = self.loads.entry(*source).or_insert(Load { at: now, position, rate: 0.0, stored_bytes, generation });
             let bytes = position.0.saturating_sub(load.position.0) * (report.transaction_bytes + TRANSACTION_BYTES);
             let kept = (-(now - load.at).div_duration_f64(RATE_TIME)).exp();
             let rate = load.rate * kept + bytes as f64 / RATE_TIME.as_secs_f64();
-            *load = Load { at: now, position: position.max(load.position), rate, stored_bytes };
+            *load = Load { at: now, position: position.max(load.position), rate, stored_bytes, generation };
         }
     }
 
@@ -135,8 +136,7 @@ impl LogMover {
         let weighed = |set: LogSet, &log: &Publisher| {
             let Publisher::Source(source) = log else { return None };
             let weight = IDLE_RATE + self.loads.get(&source).map_or(0.0, |load| load.rate);
-            let has_moved =
-                catalog.logs.place(log).and_then(|it| it.arrival).is_some_and(|it| it.generation > asked_in);
+            let has_moved = catalog.logs.has_arrived_since(log, asked_in);
             Some(Weighed { source, set, weight, has_moved })
         };
         let sets = catalog.layout.log_sets().into_iter();
@@ -209,7 +209,8 @@ impl Plan<'_> {
             self.waits.insert("the logs wait to move again, as their last move was cut short".to_owned());
             return None;
         }
-        (!to.is_empty()).then(|| Ok(catalog.begin_log_move(to)))
+        let latest = mover.loads.values().map(|load| load.generation).max().unwrap_or(0);
+        (!to.is_empty()).then(|| Ok(catalog.begin_log_move(to, latest)))
     }
 
     /// Whether these servers are well, and would know after a restart where the logs are. If not, the wait is noted.

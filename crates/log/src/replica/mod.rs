@@ -265,7 +265,8 @@ impl Replica {
         let (position, stored_bytes) = (self.head().position, self.group.store().bytes());
         let holders = self.holds.holders().take(HOLDERS_REPORTED).cloned().collect();
         let transaction_bytes = self.requests.transaction_bytes;
-        Some((source, SourceReport { position, rows: self.rows, stored_bytes, transaction_bytes, holders }))
+        let generation = self.group.store().end().generation();
+        Some((source, SourceReport { position, rows: self.rows, stored_bytes, transaction_bytes, holders, generation }))
     }
 
     /// The size of the requests that it has yet to answer.

@@ -5,7 +5,8 @@
 //!     └──────────────────────────────┴──────────────────────────────────────────────────────▶ conclude: they stay
 //! ```
 //!
-//! A move's *generation* is the version that began it. The catalog that concludes it says which set has each log in that generation.
+//! Each move has a higher *generation* than all before it. The catalog that concludes it says which set has each log in that generation.
+//! As a rule that is the version that began it. But a log keeps its terms through a `recover`, after which versions are used again.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -43,6 +44,9 @@ pub struct LogPlaces {
     pub moving: Option<LogMove>,
     /// Above the number in the name of any log server that has been removed. Its folder may be left.
     next_number: usize,
+    /// By how much generations are ahead of versions.
+    #[serde(skip_serializing_if = "is_zero")]
+    generation_lead: u64,
 }
 
 /// What is known of a log beside its servers, once a move of it has been concluded.
@@ -70,7 +74,7 @@ pub struct Arrival {
 /// Some logs that are on their way.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogMove {
-    /// The version that began it.
+    /// Above that of any earlier move, and of any term of its logs.
     pub generation: u64,
     /// Where each is to go.
     pub to: BTreeMap<SourceId, LogSet>,
@@ -78,7 +82,16 @@ pub struct LogMove {
     pub is_sealing: bool,
 }
 
+fn is_zero(number: &u64) -> bool {
+    *number == 0
+}
+
 impl LogPlaces {
+    /// Whether a log has come to its set by a move that began after some version.
+    pub fn has_arrived_since(&self, log: Publisher, version: u64) -> bool {
+        self.place(log).and_then(|it| it.arrival).is_some_and(|it| it.generation > version + self.generation_lead)
+    }
+
     /// The set that a log is on its way to.
     pub fn destination(&self, log: Publisher) -> Option<LogSet> {
         let Publisher::Source(source) = log else { return None };
@@ -166,12 +179,13 @@ impl Catalog {
         self.with_logs(|logs| logs.asked_in = None)
     }
 
-    /// Has other sets copy some logs.
-    pub fn begin_log_move(&self, to: BTreeMap<SourceId, LogSet>) -> Catalog {
-        let generation = self.version + 1;
+    /// Has other sets copy some logs, whose terms are of the generation `latest` at most.
+    pub fn begin_log_move(&self, to: BTreeMap<SourceId, LogSet>, latest: u64) -> Catalog {
         assert!(self.logs.moving.is_none(), "one move at a time");
         self.with_logs(|logs| {
-            (logs.moving, logs.changed_in) = (Some(LogMove { generation, to, is_sealing: false }), generation)
+            logs.generation_lead = logs.generation_lead.max(latest.saturating_sub(self.version));
+            logs.changed_in = self.version + 1;
+            logs.moving = Some(LogMove { generation: logs.changed_in + logs.generation_lead, to, is_sealing: false });
         })
     }
 
