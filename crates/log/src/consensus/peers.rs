@@ -142,6 +142,10 @@ pub(crate) struct Gossip {
     pub(crate) available_bytes: u64,
     /// The servers that it finds [slow](super::SlowPeers).
     pub(crate) suspects: Vec<NodeId>,
+    /// How many gateways it has lately heard.
+    pub(crate) gateways: usize,
+    /// Whether it could take over its mates' logs at once.
+    pub(crate) could_lead: bool,
 }
 
 /// What an event on a link means.

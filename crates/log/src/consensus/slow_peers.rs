@@ -141,6 +141,10 @@ impl SlowPeers {
         self.due
     }
 
+    pub(crate) fn could_lead(&self) -> bool {
+        self.could_lead
+    }
+
     pub(crate) fn suspects(&self) -> &[NodeId] {
         &self.suspects
     }
