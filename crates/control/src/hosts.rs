@@ -162,7 +162,13 @@ impl Hosts {
     }
 
     /// What keeps a log server from taking part in a move, for which its host must have saved a version of the catalog.
-    pub(super) fn unfitness_of(&self, now: Instant, layout: &Layout, server: NodeId, version: u64) -> Option<&'static str> {
+    pub(super) fn unfitness_of(
+        &self,
+        now: Instant,
+        layout: &Layout,
+        server: NodeId,
+        version: u64,
+    ) -> Option<&'static str> {
         match self.seen(now, layout, server) {
             None => Some("is silent"),
             Some(Seen { lag: None, .. }) => Some("has yet to catch up"),

@@ -225,7 +225,20 @@ impl<'a> Plan<'a> {
         let is_open = layout.hosts.iter().map(|it| is_member(it) && hosts.can_take_nodes(now, &it.host.name)).collect();
         let balancer = Balancer::new(machines, placed);
         let (moves, leaving, failed_sets, waits) = Default::default();
-        Some(Plan { now, catalog, layout, hosts, balancer, nodes, is_open, rebuilding, moves, leaving, failed_sets, waits })
+        Some(Plan {
+            now,
+            catalog,
+            layout,
+            hosts,
+            balancer,
+            nodes,
+            is_open,
+            rebuilding,
+            moves,
+            leaving,
+            failed_sets,
+            waits,
+        })
     }
 
     fn evacuate(&mut self, families: &[Family], unchanged_for: Duration) {
@@ -254,7 +267,11 @@ impl<'a> Plan<'a> {
                     let home = self.home_to_return_to(id, copies).filter(|_| !lacks_port);
                     let is_to_move = is_to_leave || home.is_some() || crowded == Some(copy);
                     if is_to_move && matches!(kind, NodeKind::Log { .. }) {
-                        self.move_log_server(index, copies, Departure { must_leave: is_to_leave, must_wait, is_unsettled });
+                        self.move_log_server(
+                            index,
+                            copies,
+                            Departure { must_leave: is_to_leave, must_wait, is_unsettled },
+                        );
                     } else if is_to_move && !must_wait && self.can_spare(copies, copy, worker) {
                         let suited = match home {
                             Some(home) => vec![home],

@@ -18,7 +18,7 @@ use cutwater_protocol::{
     Ancestry, ConfirmedWrite,
     log::{
         Command, Overload, Reply, Request,
-        envelope::{Call, Notice},
+        envelope::{BEAT, Call, Notice},
     },
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service, decode};
@@ -38,6 +38,7 @@ pub struct Client<T> {
     /// Whether its routes may be of an earlier one.
     is_layout_new: bool,
     nonce: u64,
+    next_beat: Instant,
     servers: BTreeMap<NodeId, Server>,
     routes: BTreeMap<Publisher, Route>,
     pending: BTreeMap<u64, Pending<T>>,
@@ -90,6 +91,7 @@ impl<T> Client<T> {
             layout,
             is_layout_new: false,
             nonce: io.random(),
+            next_beat: Instant::NEVER,
             servers: BTreeMap::new(),
             routes: BTreeMap::new(),
             pending: BTreeMap::new(),
@@ -100,6 +102,11 @@ impl<T> Client<T> {
             replies: VecDeque::new(),
             confirmed: BTreeMap::new(),
         }
+    }
+
+    /// The same for a gateway. It lets each server know that it reaches it, as the logs are to be led by one that the gateways do.
+    pub fn of_gateway(io: &mut dyn Io, layout: Arc<Layout>) -> Self {
+        Client { next_beat: Instant::START, ..Client::new(io, layout) }
     }
 
     /// Takes a later layout, which may have more logs, or have them at other servers.
@@ -242,7 +249,14 @@ impl<T> Client<T> {
         if std::mem::take(&mut self.is_layout_new) {
             self.follow_logs(io);
         }
-        let mut next = Instant::NEVER;
+        if io.now() >= self.next_beat {
+            self.next_beat = io.now() + BEAT;
+            self.servers
+                .values()
+                .filter_map(|it| it.dialer.link())
+                .for_each(|link| io.send(link, &Call::<Request>::Beat));
+        }
+        let mut next = self.next_beat;
         for Server { dialer, .. } in self.servers.values_mut() {
             if let Some(link) = dialer.dial(io) {
                 io.send(link, &Call::<Request>::Hello { client: self.nonce });

@@ -8,6 +8,8 @@ mod adding;
 mod clients;
 mod moving;
 mod peers;
+mod reach;
+mod reports;
 mod resting;
 mod throttles;
 pub(crate) mod waiting;
@@ -20,18 +22,13 @@ use std::{
 
 use cutwater_control::FLOOR_STEPS;
 use cutwater_log_client::Reporter;
-use cutwater_protocol::{
-    Ancestry, ConfirmedWrite, Epoch, Succession,
-    catalog::FromSupervisor,
-    log::envelope::Notice,
-    report::{FloorHold, LogReport, Report},
-};
+use cutwater_protocol::{Ancestry, ConfirmedWrite, Epoch, Succession, catalog::FromSupervisor, log::envelope::Notice};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode};
 use cutwater_stream::{Outlet, RelayClient, Stream};
 use cutwater_topology::{Catalog, Layout, Publisher, Reconfigure};
 
 pub(crate) use self::resting::Resting;
-use self::{adding::Adding, moving::Moving, throttles::LatestThrottles, waiting::Announcer};
+use self::{adding::Adding, moving::Moving, reach::Reach, throttles::LatestThrottles, waiting::Announcer};
 use crate::{
     admission::{DiskAdmission, Reserve},
     consensus::{
@@ -39,7 +36,7 @@ use crate::{
         SlowPeers, Summons, TICK, Witness, check_not_retired,
     },
     cut_dispatcher::CutDispatcher,
-    cutter::{Cutter, cuts_of},
+    cutter::Cutter,
     gateways::GatewayList,
     head_notifier::HeadNotifier,
     latest_cut::LatestCut,
@@ -139,6 +136,7 @@ pub struct LogServer {
     head_notifier: HeadNotifier,
     throttles: LatestThrottles,
     slow_peers: SlowPeers,
+    reach: Reach,
     gateways: GatewayList,
     supervisors: Supervisors,
     testimonies: Testimonies,
@@ -202,6 +200,7 @@ impl LogServer {
         let mut server = LogServer {
             settings,
             slow_peers: SlowPeers::new(me, peers.mate_ids(), layout.slack),
+            reach: Reach::default(),
             gateways: GatewayList::new(&layout),
             supervisors: Supervisors::default(),
             testimonies: Testimonies::default(),
@@ -309,6 +308,7 @@ impl LogServer {
         self.peers.tick(io)?;
         self.announce_waiting(io);
         self.follow_peers(io.now())?;
+        let is_hard_to_reach = self.review_reach(io.now());
         let ticking = self.review_sleep(io.now());
         self.compare_rows(io, &ticking)?;
         self.review_throttles(io.now());
@@ -322,7 +322,7 @@ impl LogServer {
             let replica = &mut self.replicas[index];
             let conditions = Conditions {
                 is_electable: !replica.is_replaying(),
-                server_is_caught_up,
+                server_is_caught_up: server_is_caught_up && !is_hard_to_reach,
                 disk_is_slow,
                 disk_has_stalled,
             };
@@ -336,28 +336,6 @@ impl LogServer {
         let could_lead = server_is_caught_up && !disk_is_slow && !is_recovering;
         self.slow_peers.tick(io.now(), io.slack(), could_lead, &mut self.peers);
         Ok(())
-    }
-
-    /// Tells the peers how it is: at each tick, and at once when its suspects or the cut log's leader have changed.
-    fn send_gossip(&mut self, io: &dyn Io) {
-        let (cuts, others) = self.replicas.split_at(usize::from(self.cutter.is_some()));
-        let gossip = Gossip {
-            clock: cutwater_sequencer::own_clock(io),
-            heads: others
-                .iter()
-                .filter(|replica| !replica.group.is_asleep())
-                .map(|replica| (replica.log, replica.offer()))
-                .collect(),
-            leads_cuts: cuts.iter().any(|replica| replica.serving_term().is_some()),
-            cuts_before_11: cuts.iter().filter(|it| it.is_established()).find_map(|it| cuts_of(it)?.cuts_before_11()),
-            outdated_epoch: self.outdated_epoch,
-            available_bytes: self.disk.space.available(),
-            suspects: self.slow_peers.suspects().to_vec(),
-        };
-        self.observe(&gossip);
-        let told = Some((gossip.leads_cuts, gossip.cuts_before_11));
-        let is_news = std::mem::replace(&mut self.told_leads_cuts, told) != told;
-        self.peers.gossip(gossip, is_news);
     }
 
     fn check_disk(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
@@ -524,65 +502,6 @@ impl LogServer {
             Ok(archives)
         })?;
         Ok(false)
-    }
-
-    fn report(&mut self, io: &mut dyn Io) -> Instant {
-        let count = |test: fn(&Replica) -> bool| self.replicas.iter().filter(|replica| test(replica)).count();
-        let in_use = || self.replicas.iter().filter(|replica| replica.is_in_use(&self.catalog));
-        let now = io.now();
-        self.reporter.poll(io, || {
-            let is_behind = |it: &Replica| {
-                let lacks_entries = it.group.is_recovering() || it.group.needs_snapshot();
-                !it.group.is_dormant() && (lacks_entries || it.is_replaying() || it.is_in_doubt())
-            };
-            // What is taken over by a mark that is unsaved would not outlast a restart.
-            let unsaved = usize::from(self.catalog.is_unsaved);
-            let taking_over = in_use()
-                .filter(|replica| replica.group.is_taking_over())
-                .count()
-                .max(unsaved.min(self.catalog.leaving.len()));
-            let counters = [
-                ("logs_led", count(|replica| replica.serving_term().is_some())),
-                ("logs_asleep", count(|replica| replica.group.is_asleep())),
-                ("request_bytes_in_flight", self.replicas.iter().map(Replica::bytes_in_flight).sum()),
-            ];
-            let pace = self
-                .cutter
-                .as_ref()
-                .map(|cutter| ("pace_microseconds", cutter.sequencer.interval().as_micros() as usize));
-            let floor_hold = self
-                .cutter
-                .as_ref()
-                .and_then(|it| it.controller.floor_held_at())
-                .map(|cut| FloorHold { cut, lasts: None });
-            let log = Some(LogReport {
-                // Its folder counts only once it is sealed.
-                catching_up: count(is_behind).max(usize::from(!self.peers.has_caught_up())),
-                taking_over,
-                is_catalog_unsaved: self.catalog.is_unsaved,
-                available_bytes: self.disk.space.available(),
-                needed_bytes: self.bytes_needed,
-                disk_wait: self.wal.waited(now),
-                is_disk_hung: self.wal.is_hung(now),
-            });
-            let counters =
-                counters.into_iter().chain(pace).map(|(name, value)| (name.to_owned(), value as u64)).collect();
-            let sources = self.replicas.iter().filter_map(Replica::report).collect();
-            let is_ready = self.peers.has_caught_up() && !in_use().any(is_behind);
-            let progress = self.cut_dispatcher.progress().filter(|_| is_ready);
-            let unheard = self.peers.unheard_mates(now);
-            Report {
-                progress,
-                floor_hold,
-                log,
-                moves: self.moving.report.clone(),
-                unheard,
-                counters,
-                sources,
-                is_stopping: self.is_stopping,
-                ..Report::default()
-            }
-        })
     }
 }
 

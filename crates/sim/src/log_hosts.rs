@@ -91,7 +91,8 @@ fn a_log_server_that_dies_alone_leaves_the_only_host_of_its_zone_and_is_slow_to_
         let host_of_second = || index_of(&cluster.node(cluster.replicas(Publisher::Registry)[1]).host);
         assert_eq!(host_of_second(), 1);
         cluster.world().pause(cluster.replicas(Publisher::Registry)[1]);
-        until(cluster, || cluster.catalog().layout.node(cluster.layout.copies(Publisher::Registry)[1]).host == "h3").await;
+        until(cluster, || cluster.catalog().layout.node(cluster.layout.copies(Publisher::Registry)[1]).host == "h3")
+            .await;
         cluster.sleep(LONG / 3).await;
         assert!(host_of_second() == 3 && cluster.catalog().leaving.is_empty());
         await_a_write(cluster).await;

@@ -57,7 +57,8 @@ impl Plan<'_> {
         };
         let yet_to_place = 2 - mates.len();
         let own = server.map(|id| self.host_of(id));
-        let is_drained = server.zip(own).is_some_and(|(id, own)| layout.hosts[own].is_draining && !self.leaves_unasked(id));
+        let is_drained =
+            server.zip(own).is_some_and(|(id, own)| layout.hosts[own].is_draining && !self.leaves_unasked(id));
         let rank = |host: usize| {
             let Member { host: Host { name, zone }, is_draining, .. } = &layout.hosts[host];
             let shares_host = mates.contains(&host);

@@ -35,8 +35,7 @@ impl Plan<'_> {
     fn hand_over(&mut self, index: usize, copies: &[Vec<NodeId>], departure: Departure) -> Result<(), String> {
         let (now, layout, id) = (self.now, self.layout, self.nodes[index]);
         let (name, own) = (&layout.node(id).name, &layout.node(id).host);
-        let waits_for =
-            |mate, trouble| format!("{name} waits to leave {own}, as {} {trouble}", layout.node(mate).name);
+        let waits_for = |mate, trouble| format!("{name} waits to leave {own}, as {} {trouble}", layout.node(mate).name);
         let mates = Vec::from_iter(copies.iter().map(|copy| copy[0]).filter(|&mate| mate != id));
         if let Some((mate, trouble)) = mates.iter().find_map(|&mate| Some((mate, self.unfitness_of(mate, 0)?))) {
             return Err(waits_for(mate, trouble));
@@ -55,7 +54,8 @@ impl Plan<'_> {
             return Err(waits_for(mate, trouble));
         }
         let Some(host) = self.destination(index, suited) else { return Ok(()) };
-        let taking_over = mates.iter().find(|&&it| self.hosts.seen(now, layout, it).is_some_and(|it| it.is_taking_over));
+        let taking_over =
+            mates.iter().find(|&&it| self.hosts.seen(now, layout, it).is_some_and(|it| it.is_taking_over));
         if self.catalog.leaving.contains(&id) && unaware.is_none() && taking_over.is_none() {
             self.moves.push((id, host));
         } else {

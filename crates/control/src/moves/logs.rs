@@ -5,7 +5,10 @@
 //!
 //! A new set gets logs once all three of its servers run. If one has to leave its host before that, the set is dropped and placed anew.
 
-use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use cutwater_protocol::{
     Position,
@@ -65,13 +68,19 @@ struct Weighed {
 
 impl LogMover {
     pub(super) fn new() -> Self {
-        LogMover { loads: BTreeMap::new(), changed: (0, Instant::START), pause: Duration::ZERO, free_ports: BTreeMap::new() }
+        LogMover {
+            loads: BTreeMap::new(),
+            changed: (0, Instant::START),
+            pause: Duration::ZERO,
+            free_ports: BTreeMap::new(),
+        }
     }
 
     pub(crate) fn on_report(&mut self, now: Instant, report: &Report) {
         for (source, report) in &report.sources {
             let &SourceReport { position, stored_bytes, generation, .. } = report;
-            let load = self.loads.entry(*source).or_insert(Load { at: now, position, rate: 0.0, stored_bytes, generation });
+            let load =
+                self.loads.entry(*source).or_insert(Load { at: now, position, rate: 0.0, stored_bytes, generation });
             let bytes = position.0.saturating_sub(load.position.0) * (report.transaction_bytes + TRANSACTION_BYTES);
             let kept = (-(now - load.at).div_duration_f64(RATE_TIME)).exp();
             let rate = load.rate * kept + bytes as f64 / RATE_TIME.as_secs_f64();
@@ -245,7 +254,9 @@ impl Plan<'_> {
         for &server in failed.as_flattened() {
             let node = self.layout.node(server);
             tracing::warn!(node = node.name, "a new log server is dropped, as its set cannot start where it is");
-            mover.free_ports.extend(self.hosts.wanted_port(self.now, self.layout, server).map(|it| (node.host.clone(), it)));
+            mover
+                .free_ports
+                .extend(self.hosts.wanted_port(self.now, self.layout, server).map(|it| (node.host.clone(), it)));
         }
         self.catalog.drop_log_sets(&failed)
     }

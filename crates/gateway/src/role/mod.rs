@@ -144,7 +144,7 @@ impl Gateway {
             shared: Shared {
                 catalog,
                 cuts,
-                logs: Client::new(io, layout),
+                logs: Client::of_gateway(io, layout),
                 tokens: BTreeMap::new(),
                 subscription_changes: SubscriptionChanges::default(),
                 subscription_lookups: SubscriptionLookups::default(),

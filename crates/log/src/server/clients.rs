@@ -24,6 +24,7 @@ impl LogServer {
             self.clients.remove(&link);
             return Ok(());
         };
+        self.hear_client(io.now(), link.peer);
         match decode::<Call>(&message)? {
             Call::Hello { client } => {
                 for (older, _) in self.clients.extract_if(.., |_, nonce| *nonce == client) {
@@ -36,6 +37,7 @@ impl LogServer {
             Call::Ask { id, term, request, catalog } => {
                 self.handle_request(io, ReplyTo { link, id }, term, request, catalog)
             }
+            Call::Beat => {}
         }
         Ok(())
     }

@@ -12,6 +12,9 @@ use crate::{
     log::{Reply, Request},
 };
 
+/// The time between two of a gateway's [`Call::Beat`].
+pub const BEAT: std::time::Duration = std::time::Duration::from_secs(1);
+
 /// From a client.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Call<R = Request> {
@@ -32,6 +35,8 @@ pub enum Call<R = Request> {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         catalog: Option<CatalogStamp>,
     },
+    /// From a gateway, which thereby shows that it reaches this server.
+    Beat,
 }
 
 /// From a server.

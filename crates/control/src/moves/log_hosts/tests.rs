@@ -30,7 +30,8 @@ fn choose(cluster: &[&str], is_new: bool) -> String {
             let report = HostReport { free_bytes, takes_no_logs: text.contains("no-logs"), ..HostReport::default() };
             hosts.on_supervisor(now, name, 1, report);
             let (incarnation, disk, lag) = (Incarnation(0), LogDisk::default(), Some(Duration::ZERO));
-            let seen = Seen { at: now, incarnation, catalog: 0, lag, lacks_tenants: false, is_taking_over: false, disk };
+            let seen =
+                Seen { at: now, incarnation, catalog: 0, lag, lacks_tenants: false, is_taking_over: false, disk };
             layout.nodes_on(name).for_each(|(id, _)| hosts.on_report(id, seen));
         }
         hosts.watch(now, &layout, &[]);
@@ -38,7 +39,9 @@ fn choose(cluster: &[&str], is_new: bool) -> String {
     let catalog = Catalog::first(Arc::new(network), Arc::new(layout));
     let mut plan = Plan::new(now, &catalog, &hosts, &machines, &[], |_| 0).unwrap();
     if !is_new {
-        return plan.hosts_for_log(Seeker::Leaving(NodeId(0))).map_or_else(|why| why.to_string(), |it| format!("{it:?}"));
+        return plan
+            .hosts_for_log(Seeker::Leaving(NodeId(0)))
+            .map_or_else(|why| why.to_string(), |it| format!("{it:?}"));
     }
     let chosen = plan.place_log_sets(1).map(|sets| Vec::from_iter(BTreeSet::from(sets[0])));
     chosen.map_or_else(|| String::from_iter(plan.waits), |it| format!("{it:?}"))
