@@ -31,6 +31,8 @@ mod forks;
 mod founding;
 #[cfg(test)]
 mod freshness;
+#[cfg(test)]
+mod giving_way;
 mod history;
 mod host_machine;
 mod hosts;

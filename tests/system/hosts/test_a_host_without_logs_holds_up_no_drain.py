@@ -1,38 +1,55 @@
-"""A host with `--no-logs` must not make `drain` or `scale --log-servers` wait for ever.
+"""A host with `--no-logs` does not count among the hosts for log servers.
 
-Steps. Three hosts, and a fourth that joins with `--no-logs`. All are well. Host 3 is drained. The control has no
-fourth host. Expected. The drain ends as in the control, where the server goes to host 1 or 2. Or it uses the fourth,
-or it is refused, or it says that it waits. Got. The command never returns, and neither it nor `status` nor any
-host's log gives a reason.
+A drain that leaves two others says that replicas will share a host, and ends. A scaling never puts a log on fewer hosts
+than it has: it says what it waits for, and ends once a host has joined.
 """
 
-import subprocess
-
 import pytest
-from harness import Cluster, eventually
+from harness import Cluster, eventually, wait_for
+from harness.command import start
+from harness.steps import status
 
 FILES = {"network.toml": 'sources.s.schema = "s.dl"\n', "s.dl": ".decl n(x: number)"}
+FLAGS = "--move-after", "2s", "--shards", 1
+
+pytestmark = pytest.mark.bug(1066)
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize(
-    "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(1066, match="the drain does not end")), False],
-    ids=["trigger", "control"],
-)
-def test_a_host_without_logs_holds_up_no_drain(trigger):
-    with Cluster(FILES, "--move-after", "2s", "--shards", 1, hosts=3) as cluster:
-        if trigger:
-            cluster.launch(4, "--move-after", "2s", "--no-logs", join=True)
+def settle(cluster):
+    def is_well():
+        report = status(cluster)
+        are_healthy = all(it["health"] == "healthy" for it in report["nodes"] + report["hosts"])
+        return are_healthy and len(report["hosts"]) == len(cluster.ups)
 
-        def is_well():
-            status = cluster.ok("operator", "GET", "/v1/status")
-            are_healthy = all(it["health"] == "healthy" for it in status["nodes"] + status["hosts"])
-            return are_healthy and len(status["hosts"]) == len(cluster.ups)
+    eventually(is_well)
 
-        eventually(is_well)
-        try:
-            cluster.cli("drain", cluster.address(3), timeout=50)
-        except subprocess.TimeoutExpired:
-            said = cluster.cli("status").stdout + "".join(map(cluster.log, cluster.ups))
-            assert "waits for a host" in said, "the drain does not end, and nothing says why"
+
+def hosts_of_servers(cluster):
+    return [int(it["host"].split(".")[-1]) for it in status(cluster)["nodes"] if it["role"] == "log"]
+
+
+def test_a_host_without_logs_holds_up_no_drain():
+    with Cluster(FILES, *FLAGS, hosts=3) as cluster:
+        cluster.launch(4, "--move-after", "2s", "--no-logs", join=True)
+        settle(cluster)
+        drain = start(cluster, "drain", cluster.address(3))
+        assert wait_for(drain.has_ended, 90) and drain.process.returncode == 0, drain.said()
+        assert "with 2 hosts left for the logs, a log will have several replicas on one" in drain.said()
+        assert set(hosts_of_servers(cluster)) == {1, 2}
+
+
+def test_a_scaling_says_that_it_waits_for_a_host_that_takes_logs():
+    with Cluster(FILES, *FLAGS, hosts=3) as cluster:
+        cluster.stop(3)
+        cluster.launch(3, "--no-logs")
+        eventually(lambda: any(it.get("no_logs") for it in status(cluster)["hosts"]))
+        settle(cluster)
+        scale = start(cluster, "scale", "--log-servers", 6)
+        reason = "a log server waits for a host, as a new set is to start: every other host"
+        assert wait_for(lambda: reason in scale.said(), 60), scale.said()
+        assert wait_for(lambda: reason in cluster.cli("status").stdout, 60)
+        assert sorted(hosts_of_servers(cluster)) == [1, 2, 3]
+
+        cluster.launch(4, "--move-after", "2s", join=True)
+        assert wait_for(scale.has_ended, 90) and scale.process.returncode == 0, scale.said()
+        assert sorted(hosts_of_servers(cluster)[3:]) == [1, 2, 4]

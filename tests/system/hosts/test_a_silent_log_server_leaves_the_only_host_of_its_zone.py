@@ -1,4 +1,4 @@
-"""A log server that alone is silent must move to a spare host, also if that is in another replica's zone.
+"""A log server that alone is silent moves to a spare host, also if that is in another replica's zone.
 
 Steps. Four hosts in the zones a, b, c and a, so the fourth is a spare. The log server in zone c hangs for good
 (SIGSTOP, as on a disk that hangs), while its host lives. In the control the whole host dies.
@@ -27,11 +27,8 @@ class Zoned(Cluster):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(1067, match="HEALTH")), False],
-    ids=["trigger", "control"],
-)
+@pytest.mark.bug(1067)
+@pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
 def test_a_silent_log_server_leaves_the_only_host_of_its_zone(trigger):
     with Zoned(FILES, "--move-after", "2s", "--shards", 1, "--gateways", 4, hosts=4) as cluster:
 

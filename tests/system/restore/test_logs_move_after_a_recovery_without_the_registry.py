@@ -1,8 +1,8 @@
-"""After a `recover` without the registry, the logs that had been moved cannot be moved again, so `scale` does not end.
+"""Logs that had been moved can be moved again after a `recover`, though the catalog's versions have gone back.
 
 A cluster has 60 revisions, and is then scaled from 6 to 9 log servers. The three folders of the cut log and the
-registry are lost, and the rest is recovered and restored on 6 log servers. It is scaled to 9 again. In the control
-one of the three folders is left.
+registry are lost, or are put back as they were before the revisions, or one is left. The rest is recovered and restored
+on 6 log servers, and scaled to 9 again.
 """
 
 import shutil
@@ -19,23 +19,27 @@ FLAGS = "--log-servers", 6, "--shards", 1
 
 @pytest.mark.slow
 @pytest.mark.timeout(240)
-@pytest.mark.parametrize(
-    "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(1068, match="the logs do not move")), False],
-    ids=["trigger", "control"],
-)
-def test_logs_move_after_a_recovery_without_the_registry(trigger):
+@pytest.mark.bug(1068)
+@pytest.mark.parametrize("registry", ["lost", "old", "left"])
+def test_logs_move_after_a_recovery_without_the_registry(registry):
     with Cluster({"s.dl": ".decl item(n: number)", "network.toml": NETWORK}, *FLAGS) as cluster:
+        cluster.write("a", insert={"item": [[1]]})
+        folders = log_folders(cluster, None)[:3]
+        cluster.stop()
+        for folder in folders:
+            shutil.copytree(folder, cluster.folder / f"old-{folder.name}")
+        cluster.start()
         for n in range(60):
             apply(cluster, {"network.toml": f"{NETWORK}quotas.t.queries = {100 + n}"})
         for servers in 9, 6, 9:
             run(cluster, "scale", "--log-servers", servers)
             for source in "abcd":
                 cluster.write(source, insert={"item": [[servers]]})
-        folders = log_folders(cluster, None)
         cluster.stop()
-        for folder in folders[: 3 if trigger else 2]:
+        for folder in folders[: 2 if registry == "left" else 3]:
             shutil.rmtree(folder)
+            if registry == "old":
+                shutil.copytree(cluster.folder / f"old-{folder.name}", folder)
         launch(cluster)
         assert wait_for(lambda: "waits for its operator" in cluster.cli("status").stderr, 60, 1)
         recover(cluster)

@@ -100,7 +100,7 @@ impl Role for Upstream {
                     let reply = self.registry.apply(command, &mut Default::default(), &mut Default::default());
                     io.send(link, &Notice::Reply { id, reply });
                 }
-                Call::Ask { .. } => {}
+                Call::Ask { .. } | Call::Beat => {}
             },
             _ => {}
         }

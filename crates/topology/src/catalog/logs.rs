@@ -45,7 +45,6 @@ pub struct LogPlaces {
     /// Above the number in the name of any log server that has been removed. Its folder may be left.
     next_number: usize,
     /// By how much generations are ahead of versions.
-    #[serde(skip_serializing_if = "is_zero")]
     generation_lead: u64,
 }
 
@@ -80,10 +79,6 @@ pub struct LogMove {
     pub to: BTreeMap<SourceId, LogSet>,
     /// Whether their present sets are to stop.
     pub is_sealing: bool,
-}
-
-fn is_zero(number: &u64) -> bool {
-    *number == 0
 }
 
 impl LogPlaces {

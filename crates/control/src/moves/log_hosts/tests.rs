@@ -24,7 +24,7 @@ fn choose(cluster: &[&str], is_new: bool) -> String {
     layout.hosts.iter_mut().zip(cluster).for_each(|(member, text)| member.is_draining = text.contains("drained"));
     let (mut hosts, mut now) = (Hosts::new(Duration::from_secs(1)), Instant::START);
     for _ in 0..4 {
-        now += Duration::from_secs(1);
+        now = now + Duration::from_secs(1);
         for (Host { name, .. }, text) in machines.iter().zip(cluster).filter(|(_, text)| !text.contains("dead")) {
             let free_bytes = Some(if text.contains("full") { 0 } else { 1 << 40 });
             let report = HostReport { free_bytes, takes_no_logs: text.contains("no-logs"), ..HostReport::default() };
