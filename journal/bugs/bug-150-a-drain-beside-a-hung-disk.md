@@ -48,3 +48,18 @@ The same stop follows if that replica is lost, and does not only hang. `known_is
 
 The last mends only the cases in which the other mate fails, and would give the identity, the roll call, the tenure and recovery each a second way through. It was not built.
 For either mate to do, two of the old three must vouch, so the leaver must run on and be reached beside its successor. The two have one node id, by which links and addresses go. That is the change of members which [the fence](../fencing-a-moved-replica.md) avoids.
+
+## When it is the leader that fails
+
+The leader was given a disk that hangs, paused, or lost, at nine times from 0 to 1.6 s after a follower was marked, and at six times in a move of its log to another set (`sim/src/giving_way.rs`).
+
+| move | the source takes no write within 20 s |
+|---|---|
+| of a log to another set | never |
+| of a server that has only sources | from 0.75 to 1.2 s after the mark |
+| of a server that has the registry too | from 0.3 s, or 0.45 s with a disk that hangs, to 0.9 s |
+
+So the leader does give way. What stops the log is that no majority is left: the leaver is shut out, and the newcomer may not vote yet. With the registry that begins before the move, as no catalog can take the mark back.
+
+One more way to let a newcomer do with either mate was thought through, and not built. The move would name a nonce of the new host's supervisor, which vouches for the first process that it starts there and for no other. That rules out the five steps above.
+It needs the same second way through the identity, the roll call, the tenure and recovery, and leaves the time before the move, which every cluster of three log servers has.

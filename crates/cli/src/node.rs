@@ -76,7 +76,7 @@ pub struct Settings {
     /// Programs and query evaluators leave a host that has been silent for this long, or slow for twice as long. Log servers and gateways leave one that has been silent for twice as long
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
     move_after: Duration,
-    /// Keep log servers off this host, as far as others can take them. That suits a machine which may be taken away at any time
+    /// Give this host no log server, and move away any that it has if another host can take it. That suits a machine which may be taken away at any time
     #[arg(long)]
     no_logs: bool,
     /// The wait from a write to its diff, at the 99th percentile, to aim at under load. A longer one costs less CPU. Under a light load diffs come at once

@@ -116,15 +116,27 @@ fn a_leader_that_fails_while_its_log_moves_to_other_servers_gives_way(fault: Fau
     });
 }
 
-#[test_matrix([Fault::HungDisk, Fault::Paused, Fault::Lost], [3, 6], [0, 150, 300, 450, 600, 750, 900, 1200, 1600])]
-fn a_leader_that_fails_while_a_mate_moves_gives_way(fault: Fault, log_servers: usize, millis: u64) {
+/// Drains the host of a follower, and strikes the leader as that is marked as leaving, or once it `has_moved`.
+fn strike_the_leader_in_a_drain(fault: Fault, log_servers: usize, has_moved: bool) {
     tell(7, log_servers, async |cluster| {
         let (leader, _) = leader(cluster);
         let leaver = cluster.replicas(SOURCE).into_iter().find(|&it| it != leader).unwrap();
         record(cluster, &mut Rng::with_seed(0), &HostChange::Drain(cluster.node(leaver).host)).await;
         cluster.wait(Duration::MAX, || (!cluster.catalog().leaving.is_empty()).then_some(())).await;
-        cluster.sleep(Duration::from_millis(millis)).await;
+        cluster.wait(Duration::MAX, || (!has_moved || cluster.catalog().leaving.is_empty()).then_some(())).await;
         strike(cluster, leader, fault);
         assert_takes_a_write(cluster).await;
     });
+}
+
+#[test_matrix([Fault::HungDisk, Fault::Paused, Fault::Lost], [3, 6])]
+fn a_leader_that_fails_as_a_mate_begins_to_move_gives_way(fault: Fault, log_servers: usize) {
+    strike_the_leader_in_a_drain(fault, log_servers, false);
+}
+
+/// Bug 150: the newcomer needs both mates before it may vote.
+#[test_matrix([Fault::HungDisk, Fault::Lost], [3, 6])]
+#[should_panic(expected = "the source takes no write")]
+fn known_issue_a_leader_that_fails_once_a_mate_has_moved_gives_way(fault: Fault, log_servers: usize) {
+    strike_the_leader_in_a_drain(fault, log_servers, true);
 }

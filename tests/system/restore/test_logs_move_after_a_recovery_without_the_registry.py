@@ -10,7 +10,7 @@ import shutil
 import pytest
 from harness import Cluster, wait_for
 from harness.command import start
-from harness.recovery import launch, log_folders, recover, restore
+from harness.recovery import Snapshot, launch, log_folders, recover, restore
 from harness.steps import apply, run
 
 NETWORK = "".join(f'sources.{name}.schema = "s.dl"\n' for name in "abcd")
@@ -26,8 +26,7 @@ def test_logs_move_after_a_recovery_without_the_registry(registry):
         cluster.write("a", insert={"item": [[1]]})
         folders = log_folders(cluster, None)[:3]
         cluster.stop()
-        for folder in folders:
-            shutil.copytree(folder, cluster.folder / f"old-{folder.name}")
+        old = Snapshot(cluster, folders)
         cluster.start()
         for n in range(60):
             apply(cluster, {"network.toml": f"{NETWORK}quotas.t.queries = {100 + n}"})
@@ -38,8 +37,8 @@ def test_logs_move_after_a_recovery_without_the_registry(registry):
         cluster.stop()
         for folder in folders[: 2 if registry == "left" else 3]:
             shutil.rmtree(folder)
-            if registry == "old":
-                shutil.copytree(cluster.folder / f"old-{folder.name}", folder)
+        if registry == "old":
+            old.put_back()
         launch(cluster)
         assert wait_for(lambda: "waits for its operator" in cluster.cli("status").stderr, 60, 1)
         recover(cluster)
