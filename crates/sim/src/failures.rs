@@ -170,6 +170,25 @@ impl Record<'_> {
         self.states(after.next()..before).find(fails).map(|(cut, _)| cut)
     }
 
+    /// Whether a merged diff is across the gap of one of its queries: that has run away within it, and is back at its end. No answer
+    /// may have changed before the gap, as that change has an exact diff.
+    pub(crate) fn crosses_a_runaway(&self, oracle: &mut Oracle, Event { queries, before, after, .. }: &Event) -> bool {
+        let runs_away = |oracle: &mut Oracle, state: &State| {
+            let mut runaways = queries.iter().filter(|query| query.runaway);
+            runaways.any(|query| oracle.answer(query, state).iter().any(|row| row[0] == symbol("")))
+        };
+        let before = before.as_ref().expect("no snapshot");
+        for (_, state) in self.states(before.event_header.cut.next()..after.event_header.cut) {
+            if runs_away(oracle, &state) {
+                return !runs_away(oracle, &self.state_of(&after.event_header));
+            }
+            if queries.iter().zip(&before.answers).any(|(query, held)| oracle.answer(query, &state) != held) {
+                return false;
+            }
+        }
+        false
+    }
+
     /// Whether a refused cursor was the last before a gap that was still open, or had been over for less than it had lasted and
     /// less than the retention.
     pub(crate) fn was_waiting(&self, oracle: &mut Oracle, expiry: &Expiry, retention: Duration) -> bool {
@@ -208,13 +227,15 @@ impl Record<'_> {
             return;
         }
         for merged in self.history.expiries.iter().filter(|it| it.merged && !self.may_be_trimmed(it)) {
-            let Event { queries, before, after, at, .. } = &self.history.events[merged.next_event];
+            let event @ Event { queries, before, after, at, .. } = &self.history.events[merged.next_event];
             let (before, end) = (&before.as_ref().expect("no snapshot").event_header, after.event_header.cut);
             if *at - self.last_write_in(&before.vector) >= retention {
                 continue;
             }
             let Some(begin) = self.first_failure(oracle, queries, before.cut, end) else {
-                if self.spec.history.is_some() && self.may_be_from_a_gap_answer(oracle, merged) {
+                if self.crosses_a_runaway(oracle, event)
+                    || self.spec.history.is_some() && self.may_be_from_a_gap_answer(oracle, merged)
+                {
                     continue;
                 }
                 panic!("promise 9: a merged diff from cut {} to {end}, and nothing failed", before.cut)

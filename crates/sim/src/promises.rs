@@ -218,7 +218,7 @@ impl Record<'_> {
             if may_fail_by(Failures::Starved, expiry) || expiry.merged && crosses_a_gap(oracle, expiry) {
                 continue;
             }
-            if expiry.merged && self.crosses_a_runaway(oracle, expiry) {
+            if expiry.merged && self.crosses_a_runaway(oracle, &self.history.events[expiry.next_event]) {
                 continue;
             }
             let is_old = expiry.at - self.last_write_in(&expiry.cursor.vector) >= retention;
@@ -235,16 +235,6 @@ impl Record<'_> {
             assert!(!was_waiting, "promise 9: a cursor is lost while it waits for a failed program: {expiry:?}");
             assert!(is_old, "promise 3: history is gone within the retention: {expiry:?}");
         }
-    }
-
-    /// Whether a merged diff may be across the gap of a query that has run away.
-    fn crosses_a_runaway(&self, oracle: &mut Oracle, expiry: &Expiry) -> bool {
-        let end = self.history.events[expiry.next_event].after.event_header.cut;
-        let mut states = self.states(expiry.cursor.cut.next()..end);
-        let runs_away = |oracle: &mut Oracle, query: &Query, state: &State| {
-            query.runaway && oracle.answer(query, state).iter().any(|row| row[0] == Constant::Symbol("".into()))
-        };
-        states.any(|(_, state)| expiry.queries.iter().any(|query| runs_away(oracle, query, &state)))
     }
 
     /// Whether the quota `history` may have taken the diffs after a cursor. They then come merged.
