@@ -96,6 +96,7 @@ impl Group {
         if self.is_dormant() {
             return;
         }
+        self.has_resent = [false; 3];
         self.tell_of_seal(peers, true);
         self.early_pre_vote.iter_mut().for_each(|(_, age)| *age += 1);
         self.early_pre_vote.take_if(|(_, age)| *age > LEASE_TICKS);

@@ -17,6 +17,7 @@
 //! | state | where | why |
 //! |---|---|---|
 //! | a peer's `Progress`, and `msgs` | [`Group::on_connect`] | the peer may have lost what it had acknowledged |
+//! | a peer's `Progress` | `window` | the answer to a heartbeat is not always to bring one more append |
 //! | `term`, `vote` | `enter_term_as_voted` | this replica may have voted in that term before its disk went back |
 //! | `raft_log.committed` | [`Group::commit_if_present`] | a cut names only committed entries |
 //! | `raft_log.applied` | `mark_committed_as_applied` | saves a scan for membership changes |
@@ -31,6 +32,7 @@ mod sleep;
 mod snapshots;
 mod stopping;
 mod transit;
+mod window;
 
 use std::{cell::Cell, collections::VecDeque, io, sync::Arc, time::Duration};
 
@@ -105,6 +107,8 @@ pub(crate) struct Group {
     probe: Probe,
     sleep: Sleep,
     transit: Transit,
+    /// For each follower, whether it has been sent an append beyond its window in this tick.
+    has_resent: [bool; 3],
     ticks_kept_up: u32,
     ticks_resigning: u32,
     /// Whether its host is about to stop.
@@ -180,6 +184,7 @@ impl Group {
             probe: Probe::Done,
             sleep: Sleep::Awake(0),
             transit: Transit::default(),
+            has_resent: [false; 3],
             ticks_kept_up: 0,
             ticks_resigning: 0,
             is_stopping: false,
@@ -442,6 +447,10 @@ impl Group {
             MessageType::MsgTimeoutNow if !self.is_electable => return Ok(()),
             MessageType::MsgRequestPreVote if self.is_following() => {
                 self.on_pre_vote(message);
+                return Ok(());
+            }
+            MessageType::MsgHeartbeatResponse => {
+                self.on_heartbeat_response(message);
                 return Ok(());
             }
             MessageType::MsgAppend if current => self.leader_commit = message.commit,
