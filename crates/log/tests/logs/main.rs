@@ -33,6 +33,7 @@ mod slowness;
 mod stories;
 mod tenures;
 mod throttles;
+mod window;
 mod writes;
 
 use cutwater_protocol::{Mark, Position, log::Reply};
