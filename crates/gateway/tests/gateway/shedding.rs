@@ -153,13 +153,17 @@ fn clients_stay_if_the_other_gateway_is_no_better_or_only_a_log_server_is_slow()
 #[test]
 fn a_gateway_that_cannot_reach_a_leader_or_an_evaluator_is_not_ready_while_another_can() {
     for servers in [true, false] {
-        let (mut cluster, _) = start();
-        let logs = cluster.layout.copies(Publisher::Cuts).into_iter().map(|server| vec![server]);
+        let mut cluster = Cluster::with_gateways(3);
+        cluster.register("acme", ITEMS);
+        cluster.world.run_for(SECOND);
+        let (logs, third) = (cluster.layout.copies(Publisher::Cuts), cluster.redirect_policy().healthy[0]);
         let mut refusals = 0;
-        for peers in if servers { logs.collect() } else { vec![cluster.evaluators()] } {
-            for peer in peers {
-                cluster.world.block(cluster.gateway, peer);
-                cluster.world.block(peer, cluster.gateway);
+        for peers in if servers { logs.iter().map(|&it| vec![it]).collect() } else { vec![cluster.evaluators()] } {
+            // A leader would give way if more gateways reached its mates.
+            let mates = logs.iter().filter(|it| servers && !peers.contains(it)).map(|&mate| (third, mate));
+            for (gateway, peer) in mates.chain(peers.iter().map(|&peer| (cluster.gateway, peer))) {
+                cluster.world.block(gateway, peer);
+                cluster.world.block(peer, gateway);
             }
             cluster.world.run_for(15 * SECOND);
             let is_ready = cluster.call(Request::Ready) == Reply::Done;
