@@ -13,13 +13,13 @@ use std::{
 
 use anyhow::{Result, anyhow, bail, ensure};
 use cutwater_api::{Cause, Change, CutInfo};
-use cutwater_examiner::offline::{self, Follower, Logs};
+use cutwater_examiner::offline::{self, Basis, Follower, Logs};
 use cutwater_log::Replayer;
 use cutwater_protocol::{
     Position,
     examine::{Examination, ExaminedCut, Failure, Question},
     format_time,
-    log::{self, RegisteredQuery},
+    log::{self, RegisteredQuery, Verdict},
 };
 use cutwater_rows::{Changes, Tally};
 use cutwater_topology::{Catalog, Output, Shard, SourceId};
@@ -34,6 +34,10 @@ use crate::{
 /// A time that is so recent is waited for, as an archiver may be about to add it.
 const RECENT: Duration = Duration::from_secs(6);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A query that fails, though the cluster has not said so, is tried again after a pause that doubles between these. They are of the cuts' time.
+const FIRST_PAUSE_MILLIS: u64 = 1_000;
+const LONGEST_PAUSE_MILLIS: u64 = 16_000;
 
 /// What one cut has changed in a query's answer. Its members are those of a subscription's event.
 #[derive(Serialize)]
@@ -195,14 +199,20 @@ impl Archive {
 }
 
 /// Whichever query has a name, through its replacements and the network's revisions.
+///
+/// The registry says that a query has failed only some cuts after it has. So the query is held to its quotas here too.
 struct Watched<'a> {
     tenant: &'a str,
     name: &'a str,
     catalog: Catalog,
-    /// The registry's position, at which the query was last looked up.
+    /// The registry's position, at which the query was last looked up, and what was found.
     position: Position,
-    /// While there is one that has not failed: its text and its evaluation.
-    query: Option<(String, Follower)>,
+    query: Option<RegisteredQuery>,
+    /// Its evaluation, while it has not failed.
+    follower: Option<Follower>,
+    /// If it has, and the registry does not say so: when it was last tried, and the pause since. The cluster may have merged that cut
+    /// with later ones.
+    pause: Option<(u64, u64)>,
     answer: Tally,
     has_existed: bool,
 }
@@ -210,62 +220,87 @@ struct Watched<'a> {
 impl<'a> Watched<'a> {
     fn new(tenant: &'a str, name: &'a str, logs: &Replayer) -> Result<Watched<'a>> {
         let (catalog, position) = (logs.catalog()?, registry_position(logs));
+        let (query, follower, pause, answer) = Default::default();
         let mut watched =
-            Watched { tenant, name, catalog, position, query: None, answer: Tally::default(), has_existed: false };
-        watched.rebuild(watched.text(logs)?, logs)?;
+            Watched { tenant, name, catalog, position, query, follower, pause, answer, has_existed: false };
+        watched.look_up(logs)?;
+        watched.rebuild(Some(Basis::Merged), logs)?;
         Ok(watched)
     }
 
-    fn text(&self, logs: &Replayer) -> Result<Option<String>> {
-        match Replayed(logs).query(self.tenant, self.name).filter(|query| query.known.present_failure().is_none()) {
-            Some(query) if query.known.has_parameters => Err(explain(Failure::HasParameters(query.name), logs)),
-            query => Ok(query.map(|query| query.text)),
+    /// Finds the query in the registry. Gives the one before.
+    fn look_up(&mut self, logs: &Replayer) -> Result<Option<RegisteredQuery>> {
+        match Replayed(logs).query(self.tenant, self.name) {
+            Some(query) if query.known.has_parameters && query.known.present_failure().is_none() => {
+                Err(explain(Failure::HasParameters(query.name), logs))
+            }
+            query => {
+                self.has_existed |= query.is_some();
+                Ok(std::mem::replace(&mut self.query, query))
+            }
         }
     }
 
     /// Takes the cut at which the logs are, with its changes of the sources. Gives its diff, unless that is empty.
     fn step(&mut self, logs: &Replayer, changes: Vec<(Output, Changes)>) -> Result<Option<Diff>> {
-        let (existed, revision) = (self.query.is_some(), self.catalog.present().id);
+        let (existed, revision, time) = (self.follower.is_some(), self.catalog.present().id, logs.point().time);
         if logs.registry().catalog.stored.tag.version != self.catalog.version {
             self.catalog = logs.catalog()?;
         }
-        let is_revised = self.catalog.present().id != revision;
         let has_moved = std::mem::replace(&mut self.position, registry_position(logs)) != self.position;
-        let text = (has_moved || is_revised).then(|| self.text(logs)).transpose()?;
-        let diff = match (text, &mut self.query) {
-            (Some(text), query) if is_revised || text.as_ref() != query.as_ref().map(|it| &it.0) => {
-                self.rebuild(text, logs)?
-            }
-            (_, Some((_, follower))) => {
-                let diff = follower.step(changes, logs.point().time / 1000).map_err(|it| explain(it, logs))?;
+        let earlier = has_moved.then(|| self.look_up(logs)).transpose()?;
+        let [before, now] =
+            [earlier.as_ref().unwrap_or(&self.query), &self.query].map(|it| it.as_ref().map(|it| &it.known));
+        let is_judged = before.zip(now).is_some_and(|(a, b)| (&a.verdict, &a.failure) != (&b.verdict, &b.failure));
+        let diff = match (now.and_then(|it| it.verdict.as_ref()), &mut self.follower) {
+            _ if before.map(|it| it.id) != now.map(|it| it.id) => self.rebuild(None, logs)?,
+            (Some(&(_, Verdict::Fits { work })), _) if is_judged => self.rebuild(Some(Basis::Tried(work)), logs)?,
+            _ if is_judged || self.catalog.present().id != revision => self.rebuild(Some(Basis::Merged), logs)?,
+            (_, Some(follower)) => {
+                let diff = follower.step(changes, time / 1000);
+                let diff = self.unless_failed(diff, logs)?.unwrap_or_default();
                 diff.iter().for_each(|rows| self.answer.add_all(rows));
                 diff
             }
-            (_, None) => Vec::new(),
+            _ if self.pause.is_some_and(|(since, pause)| since + pause <= time) => {
+                self.rebuild(Some(Basis::Tried(0)), logs)?
+            }
+            _ => Vec::new(),
         };
-        let is_news = existed != self.query.is_some() || diff.iter().any(|rows| !rows.is_empty());
+        let is_news = existed != self.follower.is_some() || diff.iter().any(|rows| !rows.is_empty());
         Ok(is_news.then(|| self.describe(logs, existed, &diff)))
     }
 
-    /// Evaluates it from scratch, and gives the difference from the answer before.
-    fn rebuild(&mut self, text: Option<String>, logs: &Replayer) -> Result<Vec<Changes>> {
+    /// Evaluates it from scratch, unless the registry says that it has failed, and gives the difference from the answer before.
+    fn rebuild(&mut self, basis: Option<Basis>, logs: &Replayer) -> Result<Vec<Changes>> {
         let before = std::mem::take(&mut self.answer).to_changes();
-        self.query = None;
-        let Some(text) = text else { return Ok(Vec::new()) };
+        self.follower = None;
+        let Some(query) = self.query.as_ref().filter(|query| query.known.present_failure().is_none()) else {
+            self.pause = None;
+            return Ok(Vec::new());
+        };
         let at = (&Replayed(logs) as &dyn Logs, logs.point().time / 1000);
-        let (follower, answer) =
-            Follower::new(self.catalog.network(), self.tenant, &text, at).map_err(|it| explain(it, logs))?;
+        let started = Follower::new(&self.catalog, (self.tenant, &query.text, basis), at);
+        let Some((follower, answer)) = self.unless_failed(started, logs)? else { return Ok(Vec::new()) };
         answer.iter().for_each(|rows| self.answer.add_all(rows));
-        (self.query, self.has_existed) = (Some((text, follower)), true);
+        (self.follower, self.pause) = (Some(follower), None);
         let mut diff = Tally::default();
         answer.iter().for_each(|rows| diff.add_all(rows));
         diff.subtract_all(&before);
         Ok(vec![diff.to_changes()])
     }
 
+    /// What an evaluation has given, unless the query has failed in it. It then has no answer.
+    fn unless_failed<T>(&mut self, outcome: Result<T, Failure>, logs: &Replayer) -> Result<Option<T>> {
+        let Err(Failure::QueryFailed(_)) = outcome else { return outcome.map(Some).map_err(|it| explain(it, logs)) };
+        let pause = self.pause.map_or(FIRST_PAUSE_MILLIS, |(_, pause)| LONGEST_PAUSE_MILLIS.min(2 * pause));
+        (self.follower, self.pause, self.answer) = (None, Some((logs.point().time, pause)), Tally::default());
+        Ok(None)
+    }
+
     fn describe(&self, logs: &Replayer, existed: bool, diff: &[Changes]) -> Diff {
         let (at, name) = (examined(logs, &self.catalog), || self.name.to_owned());
-        let Some((_, follower)) = &self.query else {
+        let Some(follower) = &self.follower else {
             let cut_info = CutInfo { cut: at.cut.0, revision: at.revision, time: at.time, ..CutInfo::default() };
             let (added, removed) = (Vec::new(), vec![name()]);
             return Diff { cut_info, cursor: at.cursor, added, removed, cause: None, changes: BTreeMap::new() };

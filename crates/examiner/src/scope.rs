@@ -228,7 +228,13 @@ pub(crate) fn budget(network: &Network, tenant: &str) -> Budget {
     budget_of(network.quotas.of(tenant))
 }
 
-pub(crate) fn budget_of(quotas: Quotas) -> Budget {
+/// That of the highest quotas that it has had.
+pub(crate) fn highest_budget(catalog: &Catalog, network: &Network, tenant: &str) -> Budget {
+    let present = network.quotas.of(tenant);
+    budget_of(catalog.former_quotas().map_or(present, |former| former.of(tenant).max(present)))
+}
+
+fn budget_of(quotas: Quotas) -> Budget {
     Budget { rows: quotas.rows, bytes: quotas.memory, work: quotas.work }
 }
 

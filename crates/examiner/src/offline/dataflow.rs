@@ -13,13 +13,10 @@ use cutwater_engine::Patience;
 use cutwater_plan::{RelationId, clock};
 use cutwater_protocol::examine::Failure;
 use cutwater_rows::{Arity, Changes, Value};
-use cutwater_topology::{Network, Output, Program, ProgramId, Publisher, SourceId};
+use cutwater_topology::{Network, Output, Program, ProgramId, Publisher, SourceId, ViewId};
 
-use super::{Logs, QUERY, is_operator};
+use super::{Logs, is_operator};
 use crate::preview::trial::Trial;
-
-/// What a query may hold beyond its tenant's quota, as it has its own copy of the views.
-const VIEW_BYTES: u64 = 16 << 30;
 
 /// Some rows or changes of each, of which no two lists share a row.
 pub(super) type Relations = BTreeMap<Output, Vec<Changes>>;
@@ -34,9 +31,9 @@ pub(super) struct Dataflow {
 }
 
 impl Dataflow {
-    /// For the views that a query names.
-    pub(super) fn of_views(network: &Arc<Network>, tenant: &str, text: &str) -> Dataflow {
-        let views = network.views_named_in(text, is_operator(tenant)).into_iter().map(|view| &network.views[&view]);
+    /// For some views, as a tenant has them.
+    pub(super) fn of_views(network: &Arc<Network>, tenant: &str, views: Vec<ViewId>) -> Dataflow {
+        let views = views.into_iter().map(|view| &network.views[&view]);
         let column = |view: &cutwater_topology::View| view.tenant_column().filter(|_| !is_operator(tenant));
         Dataflow::new(network, tenant, views.flat_map(|view| view.from.iter().map(move |&it| (it, column(view)))))
     }
@@ -45,27 +42,6 @@ impl Dataflow {
     pub(super) fn of_inputs(network: &Arc<Network>, program: Option<ProgramId>) -> Dataflow {
         let inputs = program.iter().flat_map(|id| &network.programs[id].inputs);
         Dataflow::new(network, "", inputs.flat_map(|(_, from)| from.iter().map(|&output| (output, None))))
-    }
-
-    /// For a query's answer, which is the output of the program [`QUERY`].
-    pub(super) fn of_answer(network: &Arc<Network>, tenant: &str, text: &str) -> Result<Dataflow, Failure> {
-        let (plan, views) =
-            network.compile_query(text, is_operator(tenant)).map_err(|why| Failure::QueryFailed(why.to_string()))?;
-        let views = Vec::from_iter(plan.inputs().map(|(id, _)| id).zip(views.iter().map(|view| &network.views[view])));
-        let columns = views.iter().filter(|_| !is_operator(tenant));
-        let program = Program {
-            name: "the query".to_owned(),
-            inputs: views.iter().map(|&(id, view)| (id, view.from.clone())).collect(),
-            tenant_columns: columns.filter_map(|&(id, view)| Some((id, view.tenant_column()?))).collect(),
-            plan: plan.into(),
-            sources: Vec::new(),
-            workers: 1,
-            memory: network.quotas.of(tenant).memory.saturating_add(VIEW_BYTES),
-            tenant_turn: None,
-        };
-        let mut dataflow = Dataflow::new(network, tenant, reads(&program));
-        dataflow.stages.insert(QUERY, (program, None));
-        Ok(dataflow)
     }
 
     fn new(network: &Arc<Network>, tenant: &str, reads: impl Iterator<Item = (Output, Option<usize>)>) -> Dataflow {
@@ -159,7 +135,7 @@ impl Dataflow {
                 || Trial::within(&self.network.limits, Patience::new(Patience::LOAD), Default::default(), program);
             for (RelationId(relation), rows) in trial.get_or_insert_with(new).step(input)? {
                 let output = Output { publisher: Publisher::Program(id), relation };
-                if id == QUERY || self.wanted.contains_key(&output) {
+                if self.wanted.contains_key(&output) {
                     relations.entry(output).or_default().push(rows);
                 }
             }
@@ -174,7 +150,7 @@ fn reads(program: &Program) -> impl Iterator<Item = (Output, Option<usize>)> {
     program.inputs.iter().flat_map(move |(input, from)| from.iter().map(move |&output| (output, column(input))))
 }
 
-fn of_tenant(tenant: &str, column: Option<usize>, rows: Changes) -> Changes {
+pub(super) fn of_tenant(tenant: &str, column: Option<usize>, rows: Changes) -> Changes {
     let Some(column) = column else { return rows };
     rows.filter(|row| row.values().nth(column) == Some(Value::from(tenant)))
 }

@@ -4,24 +4,26 @@
 //! examination takes its rows from those. A [`Follower`] keeps such an evaluation up to date, and so gives a query's diffs.
 
 mod dataflow;
+mod follower;
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
-use cutwater_api::{Change, CutInfo};
+use cutwater_api::Change;
 use cutwater_engine::Patience;
-use cutwater_plan::clock;
 use cutwater_protocol::{
-    examine::{Examination, ExaminedCut, Failure, Question, Why},
+    examine::{Examination, Failure, Question, Why},
     log,
 };
 use cutwater_rows::{Changes, Row, Sign, Value};
 use cutwater_stream::Selection;
-use cutwater_topology::{Catalog, Network, Output, ProgramId, Publisher, Shard, SourceId};
+pub use cutwater_tenant::Basis;
+use cutwater_topology::{Catalog, Output, Publisher, Shard, SourceId};
 
 use self::dataflow::{Dataflow, Relations};
+pub use self::follower::Follower;
 use crate::{
     scope::{program_named, to_json},
-    task::{Need, Supply, Task, Yield, describe_cut},
+    task::{Need, Supply, Task, Yield},
 };
 
 /// The logs at one cut.
@@ -43,12 +45,15 @@ fn unreadable(error: io::Error) -> Failure {
 /// The document that an examiner would give for [`Question::Ask`] or [`Question::Why`].
 pub fn examine(catalog: Arc<Catalog>, examination: Examination, logs: &dyn Logs) -> Result<Vec<u8>, Failure> {
     let network = catalog.network().clone();
+    let of_query = |tenant: &str, text: &str| {
+        Dataflow::of_views(&network, tenant, network.views_named_in(text, is_operator(tenant)))
+    };
     let dataflow = match &examination.question {
-        Question::Ask(text) => Dataflow::of_views(&network, &examination.asker, text),
+        Question::Ask(text) => of_query(&examination.asker, text),
         Question::Why(Why { program: Some(name), .. }) => Dataflow::of_inputs(&network, program_named(&network, name)),
         Question::Why(Why { tenant, query, .. }) => {
             let query = logs.query(tenant, query).ok_or_else(|| Failure::UnknownQuery(query.clone()))?;
-            Dataflow::of_views(&network, tenant, &query.text)
+            of_query(tenant, &query.text)
         }
         other => panic!("{other:?} needs a cluster"),
     };
@@ -90,49 +95,6 @@ fn select<'a>(
     let lists = relations.get(&Output { publisher, relation: selection.relation });
     lists.into_iter().flatten().map(|rows| (selection.label, rows.clone()))
 }
-
-/// One query's answer, from cut to cut of one revision.
-pub struct Follower {
-    dataflow: Dataflow,
-    seconds: u64,
-}
-
-impl Follower {
-    /// Evaluates a query at the logs' cut, which was taken so many seconds after 1970. Gives its answer too.
-    pub fn new(
-        network: &Arc<Network>,
-        tenant: &str,
-        text: &str,
-        (logs, seconds): (&dyn Logs, u64),
-    ) -> Result<(Follower, Vec<Changes>), Failure> {
-        let mut dataflow = Dataflow::of_answer(network, tenant, text)?;
-        let facts = dataflow.load(logs, seconds).map_err(unreadable)?;
-        let answer = answer_in(dataflow.step(facts)?);
-        Ok((Follower { dataflow, seconds }, answer))
-    }
-
-    /// The diff of the next cut, given its changes of the sources.
-    pub fn step(&mut self, mut changes: Vec<(Output, Changes)>, seconds: u64) -> Result<Vec<Changes>, Failure> {
-        changes.push((Output::CLOCK, clock::changes(Some(self.seconds), seconds)));
-        self.seconds = seconds;
-        let mut facts = Relations::new();
-        changes.into_iter().for_each(|(output, rows)| self.dataflow.admit(&mut facts, output, &rows));
-        Ok(answer_in(self.dataflow.step(facts)?))
-    }
-
-    /// A cut, with the positions of the sources that the query depends on.
-    pub fn describe(&self, at: &ExaminedCut) -> CutInfo {
-        describe_cut(&self.dataflow.network, at, self.dataflow.sources())
-    }
-}
-
-fn answer_in(relations: Relations) -> Vec<Changes> {
-    let is_answer = |output: &Output| output.publisher == Publisher::Program(QUERY);
-    relations.into_iter().filter(|(output, _)| is_answer(output)).flat_map(|(_, lists)| lists).collect()
-}
-
-/// A query is evaluated as the program that comes after all others.
-const QUERY: ProgramId = ProgramId(usize::MAX);
 
 /// An exact diff as JSON, with its rows in order.
 pub fn describe_diff(diff: &[Changes]) -> Change {

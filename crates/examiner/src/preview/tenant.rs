@@ -25,7 +25,7 @@ use super::{
     one_thread,
 };
 use crate::{
-    scope::{budget, budget_of},
+    scope::{budget, highest_budget},
     task::Cluster,
 };
 
@@ -69,8 +69,7 @@ impl<'a> TenantPreview<'a> {
         queries: &[&'a RegisteredQuery],
     ) -> Self {
         let (name, read) = (&*queries[0].tenant, views_of(queries.iter().copied()));
-        let present = cluster.network.quotas.of(name);
-        let highest = budget_of(catalog.former_quotas().map_or(present, |former| former.of(name).max(present)));
+        let highest = highest_budget(catalog, &cluster.network, name);
         let queries = queries.iter().map(|&query| (query.known.id, query)).collect();
         TenantPreview { cluster, next, views, name, queries, read, highest }
     }
