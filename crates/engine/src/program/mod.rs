@@ -57,7 +57,7 @@ const SECTIONS: usize = 16;
 
 /// Keeps the outputs of a program up to date. The order of their rows depends on the whole history of the inputs.
 pub struct DeltaRules {
-    derived: Derived,
+    pub(crate) derived: Derived,
     loaders: Loaders,
     outputs: Vec<RelationId>,
     uncounted: Uncounted,
