@@ -1,6 +1,4 @@
-# Bug 350: the first k of a group that a constant names are quadratic in a query
-
-Open. A fix was built and undone.
+# Bug 350: the first k of a group that a constant names were quadratic in a query
 
 **Found by** an independent test of the core.
 
@@ -11,12 +9,25 @@ Open. A fix was built and undone.
 **The cause,** by reading. A query is compiled as a template, with another placeholder for each literal (`datalog/src/shape/mod.rs`). So `lower/ranks.rs` does not see that both atoms have one group, and every row is paired with every row.
 `fits_any_constants` falls back on the real text only if a rank was found.
 
-**What was built** (4227c393). Two placeholders counted as one group. So a rank was found in the template, and each such text was compiled by itself, with its true constants.
+**A fix that was undone** (4227c393). Two placeholders counted as one group. So a rank was found in the template, and each such text was compiled by itself, with its true constants.
 
-**Why it was undone.** An independent test of the fix stored 600 such queries, each for a group of four rows. They fit 4 MiB under 0.6.0, and the first write after the upgrade ended 141.
-The relations and code of a rank take more than pairing a few rows does. To end stored queries is worse than this bug, which has a way round.
+**Why.** An independent test of the fix stored 600 such queries, each for a group of four rows. They fit 4 MiB under 0.6.0, and the first write after the upgrade ended 141.
+The relations and code of a rank take more than pairing a few rows does. To end stored queries is worse than this bug.
 A plan is chosen before any row is seen, so a fix needs a rank that is no dearer for a small group.
 
-**A way round.** Use one variable in both atoms, and add `team = "red"`.
+**The fix.** Such a text is compiled by itself, and gets a *modest* rank. The usual one keeps a heap and interval indexes of the whole view. This one takes the best k + 1 numbers of the demand, which the query held already, and pairs only those with the group.
+It adds no index and no search of a view. Its code is free, as that which finds errors is. If the constants differ, or the text would exceed a limit, the template serves as before.
 
-**The tests.** `tests/system/language/test_the_first_k_of_a_group_that_a_constant_names_are_cheap.py` is expected to fail. `tests/system/quotas/test_many_small_ranks_fit.py` has the case that the fix broke.
+| rows in the group | bytes for the pairs | for the modest rank, before its code was free |
+|---|---|---|
+| 0 | 4,128 | 5,780 |
+| 4 | 5,380 | 7,302 |
+| 9 | 8,260 | 8,112 |
+| 11 | 9,846 | 8,436 |
+
+With free code it takes no more than the pairs at any of these sizes.
+
+**The cost.** A change of the first k reads the group, as any change did before. Such queries no longer share a plan. A group has up to k + 1 more rows.
+If the group has a variable beside its constant, each value of that with under about nine rows takes more memory than its pairs did.
+
+**The tests.** `tests/system/language/test_the_first_k_of_a_group_that_a_constant_names_are_cheap.py`, `tests/system/quotas/test_many_small_ranks_fit.py`, and three in `crates/engine/tests/delta/intervals.rs`.

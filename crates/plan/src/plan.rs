@@ -211,6 +211,11 @@ pub struct Rule {
 }
 
 impl Rule {
+    /// Whether it is confined to the first few of a group.
+    pub fn is_ranked(&self) -> bool {
+        self.body.iter().any(|it| matches!(it, Literal::Aggregate(it) if matches!(it.fold, Fold::Nth { .. })))
+    }
+
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
         let atoms =

@@ -14,11 +14,8 @@ views.top = { from = "p.q", public = true }
 """
 
 
-@pytest.mark.parametrize(
-    "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(350, match="has ended")), False],
-    ids=["trigger", "control"],
-)
+@pytest.mark.bug(350)
+@pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
 def test_the_first_k_of_a_group_that_a_constant_names_are_cheap(trigger):
     with Cluster({"network.toml": NETWORK, "s.dl": SCORE, "p.dl": SCORE + ".input score\n" + HEAD + TWICE}) as cluster:
         cluster.register("other", "q", HEAD + "q(vm) :- top(vm).")

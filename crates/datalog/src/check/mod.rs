@@ -71,6 +71,8 @@ pub(crate) struct Program {
     pub negates_range: bool,
     pub counts_range: bool,
     pub changed_in_13: bool,
+    /// Whether a rank whose group has a constant is to be a modest one. See `lower::ranks`.
+    pub has_modest_ranks: bool,
 }
 
 impl Program {
@@ -128,7 +130,17 @@ pub(crate) fn check<'t>(text: &Text<'t>, role: Role<'_>, ranges: Ranges, report:
         let help = "declare a relation for the answer, and name it in an `.output` line";
         report.add(Problem::new(Span::default(), "the query has no output").help(help));
     }
-    Program { relations, clauses, subsumptions, strata, transfers, negates_range, counts_range, changed_in_13 }
+    Program {
+        relations,
+        clauses,
+        subsumptions,
+        strata,
+        transfers,
+        negates_range,
+        counts_range,
+        changed_in_13,
+        has_modest_ranks: false,
+    }
 }
 
 /// An error that is returned ends the checking of the rule; one that is reported does not.

@@ -22,7 +22,10 @@ impl Lowering<'_> {
         });
         let context = &[context, is_needed.as_slice()].concat()[..];
         let mut body = self.body(&aggregate.body, context)?;
-        let mut literals = self.confine_rank(aggregate, &mut body, context).unwrap_or_default();
+        let rank = self.rank(aggregate, &body, context);
+        let (modest, rank) =
+            if rank.as_ref().is_some_and(|it| self.is_modest(it, context)) { (rank, None) } else { (None, rank) };
+        let mut literals = rank.map(|rank| self.confine_rank(rank, &mut body)).unwrap_or_default();
         let context = &[context, &literals].concat();
         let target = match expression(&aggregate.target) {
             _ if aggregate.summary == Summary::Count => None,
@@ -31,7 +34,13 @@ impl Lowering<'_> {
         };
         let rows = match &body[..] {
             [Literal::Present(atom)] if !repeats_own_variable(atom, aggregate) => atom.clone(),
-            _ => self.rows(aggregate, body, target, context)?,
+            _ => {
+                let mut demand = self.demand(aggregate, &body, context)?;
+                if let Some((rank, demand)) = modest.zip(demand.as_mut()) {
+                    literals.extend(self.confine_demand(&rank, demand)?);
+                }
+                self.rows(aggregate, body, target, demand)?
+            }
         };
 
         let column = rows.terms.iter().position(|term| Some(term) == target.map(Term::Variable).as_ref());
@@ -72,7 +81,7 @@ impl Lowering<'_> {
         aggregate: &check::Aggregate,
         mut body: Vec<Literal>,
         target: Option<Variable>,
-        context: &[Literal],
+        demand: Option<Atom>,
     ) -> Result<Atom, Problem> {
         // Each way to satisfy the body counts towards a sum, while an extreme is the same however often it is reached.
         let mut own = Vec::from_iter(target);
@@ -88,7 +97,7 @@ impl Lowering<'_> {
         own.sort_unstable();
         own.dedup();
         own.retain(|variable| !aggregate.group.contains(variable));
-        if let Some(demand) = self.demand(aggregate, &body, context)? {
+        if let Some(demand) = demand {
             body.insert(0, Literal::Present(demand));
         }
         let rows = self.add_relation("rows", &Vec::from_iter(aggregate.group.iter().copied().chain(own)));

@@ -75,6 +75,7 @@ fn attempt(
     let Program { relations, clauses, subsumptions, strata, .. } = program;
     let mut lowering = Lowering {
         is_query: role.is_query(),
+        has_modest_ranks: program.has_modest_ranks,
         limits: role.limits(),
         budget,
         most_rules: limits.rules,
@@ -129,6 +130,7 @@ fn attempt(
 
 struct Lowering<'p> {
     is_query: bool,
+    has_modest_ranks: bool,
     limits: &'static Limits,
     budget: Budget,
     most_rules: usize,

@@ -60,7 +60,7 @@ impl Lowering<'_> {
             let is_mixed = cases.iter().any(|case| !case.sums.is_empty() && !case.overflows.is_empty());
             let is_suspected =
                 clause.computes() && !(cases.len() == 1 && self.is_as_cheap_as_a_suspicion(clause, flat_rules.clone()));
-            let has_rank = self.is_query && self.rules[flat_rules.clone()].iter().any(is_ranked);
+            let has_rank = self.is_query && self.rules[flat_rules.clone()].iter().any(Rule::is_ranked);
             let suspicion = is_suspected.then(|| self.derive_suspicion(flat_rules, is_mixed)).transpose()?;
             let types = self.types.clone();
             for case in cases {
@@ -82,7 +82,7 @@ impl Lowering<'_> {
     /// its suspicion. To make that a rank too would take more memory in a small group.
     fn put_off_demands(&mut self, rules: Range<usize>, suspicion: &Atom, shared: &BTreeSet<RelationId>) {
         for rule in
-            self.rules[rules].iter_mut().filter(|rule| !is_ranked(rule) && !shared.contains(&rule.head.relation))
+            self.rules[rules].iter_mut().filter(|rule| !rule.is_ranked() && !shared.contains(&rule.head.relation))
         {
             if self.relations[rule.head.relation.0].is_demand() {
                 rule.body.insert(0, Literal::Present(suspicion.clone()));
@@ -136,8 +136,4 @@ impl Lowering<'_> {
         }
         same.into_iter().filter(|(later, earlier)| later != earlier).map(|(_, earlier)| earlier).collect()
     }
-}
-
-fn is_ranked(rule: &Rule) -> bool {
-    rule.body.iter().any(|it| matches!(it, Literal::Aggregate(it) if matches!(it.fold, Fold::Nth { .. })))
 }

@@ -2,6 +2,9 @@
 //!
 //! The rank in `score(x, s), count : { score(_, t), t > s } < 10` pairs every row with every row. But the rule can hold only where `s` is
 //! among the eleven best. That test is added, and so comes into the count's `demand`. It follows from the other literals, and changes no answer.
+//!
+//! That takes a heap and interval indexes for the whole relation. A query that only names its group by a constant may be one of thousands, each
+//! for a few rows of a large view. So it gets a *modest* rank, which takes the best of its own demand, and reads its group when those change.
 
 use cutwater_plan::{
     Aggregate, Atom, Constant, Expression, Extreme, Fold, Functor, Literal, Term, Test, Variable, Yields,
@@ -9,23 +12,46 @@ use cutwater_plan::{
 use cutwater_rows::Type;
 
 use super::Lowering;
-use crate::{check, syntax::Summary};
+use crate::{check, problem::Problem, syntax::Summary};
 
 /// No text can add so many constants up to this to a count that it would overflow: each row that is counted takes a step.
 const MAX_OFFSET: i64 = 1 << 32;
 /// A count is known to be small through so many equations.
 const MAX_RENAMINGS: usize = 4;
 
+/// A count of the rows of a group that are better than one of them, which its rule limits.
+pub(super) struct Rank {
+    /// The ranked number, and that of the rows which are counted.
+    mine: Variable,
+    other: Variable,
+    best: Extreme,
+    /// The counted atom with only the group's terms, and the column of the number.
+    group: Atom,
+    column: usize,
+    /// The rule holds only for so many of the best.
+    place: u64,
+}
+
+impl Rank {
+    fn at_least_as_good(&self, better: Expression, worse: Variable) -> Literal {
+        match self.best {
+            Extreme::Greatest => Literal::Test(Test::LessOrEqual, Expression::Variable(worse), better),
+            Extreme::Least => Literal::Test(Test::LessOrEqual, better, Expression::Variable(worse)),
+        }
+    }
+
+    /// The literals that confine the ranked number to the best of a column.
+    fn among_best(&self, last: Variable, atom: Atom, column: usize) -> Vec<Literal> {
+        let fold = Fold::Nth { column, best: self.best, place: self.place };
+        let aggregate = Literal::Aggregate(Aggregate { result: last, fold, yields: Yields::Value, atom });
+        vec![aggregate, self.at_least_as_good(Expression::Variable(self.mine), last)]
+    }
+}
+
 impl Lowering<'_> {
-    /// If the aggregate with this flat `body` is a rank that `outside` limits, the literals that confine the ranked number to the best.
-    /// Each comparison gets a second bound, that in `body` too, so that it is joined as an interval.
-    pub(super) fn confine_rank(
-        &mut self,
-        rank: &check::Aggregate,
-        body: &mut Vec<Literal>,
-        outside: &[Literal],
-    ) -> Option<Vec<Literal>> {
-        let ([Literal::Present(atom), test] | [test, Literal::Present(atom)]) = &body[..] else { return None };
+    /// The rank that an aggregate with this flat `body` is, if `outside` limits it.
+    pub(super) fn rank(&self, rank: &check::Aggregate, body: &[Literal], outside: &[Literal]) -> Option<Rank> {
+        let ([Literal::Present(atom), test] | [test, Literal::Present(atom)]) = body else { return None };
         let &Literal::Test(Test::Less | Test::LessOrEqual, Expression::Variable(low), Expression::Variable(high)) =
             test
         else {
@@ -51,23 +77,42 @@ impl Lowering<'_> {
         if !outside.iter().any(is_member) || super::aggregates::repeats_own_variable(atom, rank) {
             return None;
         }
-        let fold = Fold::Nth { column, best, place: limit(rank.result, outside)?.max(0).unsigned_abs() + 1 };
+        let place = limit(rank.result, outside)?.max(0).unsigned_abs() + 1;
+        Some(Rank { mine, other, best, group, column, place })
+    }
+
+    /// The literals that confine the ranked number to the best of its group. Each comparison gets a second bound, that in the
+    /// count's `body` too, so that it is joined as an interval.
+    pub(super) fn confine_rank(&mut self, rank: Rank, body: &mut Vec<Literal>) -> Vec<Literal> {
         let last = self.add_variable(Type::Number);
-        let at_least_as_good = |better, worse| match best {
-            Extreme::Greatest => Literal::Test(Test::LessOrEqual, Expression::Variable(worse), better),
-            Extreme::Least => Literal::Test(Test::LessOrEqual, better, Expression::Variable(worse)),
-        };
         // The best of all numbers. A planner takes no bare constant for a bound.
         let end = |variable| {
-            let functor = if best == Extreme::Greatest { Functor::Max } else { Functor::Min };
-            Expression::Apply(
-                functor,
-                vec![Expression::Variable(variable), Expression::Constant(Constant::Number(best.key(i64::MIN)))],
-            )
+            let functor = if rank.best == Extreme::Greatest { Functor::Max } else { Functor::Min };
+            let end = Expression::Constant(Constant::Number(rank.best.key(i64::MIN)));
+            Expression::Apply(functor, vec![Expression::Variable(variable), end])
         };
-        body.push(at_least_as_good(end(mine), other));
-        let aggregate = Literal::Aggregate(Aggregate { result: last, fold, yields: Yields::Value, atom: group });
-        Some(vec![aggregate, at_least_as_good(Expression::Variable(mine), last), at_least_as_good(end(last), mine)])
+        body.push(rank.at_least_as_good(end(rank.mine), rank.other));
+        let mut literals = rank.among_best(last, rank.group.clone(), rank.column);
+        literals.push(rank.at_least_as_good(end(last), rank.mine));
+        literals
+    }
+
+    /// Whether a rank is to be confined by its demand alone.
+    pub(super) fn is_modest(&self, rank: &Rank, outside: &[Literal]) -> bool {
+        self.has_modest_ranks && rank.group.has_constant() && !outside.iter().any(|it| self.is_recursive(it))
+    }
+
+    /// Puts the best numbers of a demand in its place, and gives the literals that confine the ranked number to those. Each better
+    /// number of the demand is that of a row which is counted.
+    pub(super) fn confine_demand(&mut self, rank: &Rank, demand: &mut Atom) -> Result<Vec<Literal>, Problem> {
+        let column = demand.variables().position(|it| it == rank.mine).expect("it is of the group");
+        let (last, mut group) = (self.add_variable(Type::Number), demand.clone());
+        group.terms[column] = Term::Any;
+        let (literals, best) =
+            (rank.among_best(last, group, column), self.add_relation("best", &Vec::from_iter(demand.variables())));
+        let all = std::mem::replace(demand, best.clone());
+        self.emit(best, [&[Literal::Present(all)], &literals[..]].concat())?;
+        Ok(literals)
     }
 }
 

@@ -9,13 +9,13 @@ mod shared;
 
 use std::sync::{Arc, RwLock};
 
-use cutwater_plan::{Column, Constant, Expression, Fold, Literal, Plan, Relation, Rule, Term, Variable};
+use cutwater_plan::{Atom, Column, Constant, Expression, Literal, Plan, Relation, Rule, Term, Test, Variable};
 use cutwater_rows::Type;
 use foldhash::HashMap;
 
 pub use self::shared::{Parameters, SharedPlan};
 use crate::{
-    check::Role,
+    check::{Program, Role},
     compile::{checked_with_holes, compile_query},
     diagnostic::{Diagnostics, File},
     limits::MAX_QUERY_BYTES,
@@ -143,17 +143,20 @@ impl Templates {
     pub fn compile(&self, text: &str, views: Views) -> Result<Instance, Diagnostics> {
         let (skeleton, literals) = Text::split(text);
         if let Some(template) = self.template(skeleton, views).filter(|_| text.len() <= MAX_QUERY_BYTES) {
-            return Ok(Instance { template, literals });
+            // Only its own constants can show that a count is a rank.
+            let is_modest = template.plan.errors.is_none() && template.plan.parameters().is_none();
+            let own = template.may_hide_rank().then(|| Instance::alone(text, is_modest, views).ok()).flatten();
+            return Ok(own.filter(|own| own.template.has_rank()).unwrap_or(Instance { template, literals }));
         }
-        let Text { skeleton, literals } = Text::whole(text);
-        Ok(Instance { template: Arc::new(Template::new(skeleton, views)?), literals })
+        Instance::alone(text, false, views)
     }
 
     fn template(&self, skeleton: Skeleton, views: Views) -> Option<Arc<Template>> {
         if let Some(known) = self.0.read().expect("a panic ends the process").templates.get(&skeleton) {
             return Some(known.clone());
         }
-        let template = Arc::new(Template::new(Arc::new(skeleton), views).ok().filter(Template::fits_any_constants)?);
+        let template =
+            Arc::new(Template::new(Arc::new(skeleton), false, views).ok().filter(Template::fits_any_constants)?);
         let mut cache = self.0.write().expect("a panic ends the process");
         let evicted = (cache.bytes > MAX_CACHED_BYTES).then(|| std::mem::take(&mut *cache));
         cache.bytes += template.plan_bytes + template.skeleton.text.len();
@@ -164,10 +167,10 @@ impl Templates {
 }
 
 impl Template {
-    fn new(skeleton: Arc<Skeleton>, views: Views) -> Result<Template, Diagnostics> {
+    fn new(skeleton: Arc<Skeleton>, has_modest_ranks: bool, views: Views) -> Result<Template, Diagnostics> {
         let (text, holes) = skeleton.with_blanks();
         let (files, columns) = (&[File::new("query", text)], |name: &str| views(name).map(<[_]>::to_vec));
-        let program = checked_with_holes(Role::Query(&columns), files, &holes)?;
+        let program = Program { has_modest_ranks, ..checked_with_holes(Role::Query(&columns), files, &holes)? };
         let views = program.relations.iter().filter(|relation| relation.input).cloned().collect();
         let plan = lower(program, Role::Query(&columns), files).map_err(|report| report.diagnostics(files))?;
         Ok(Template { skeleton, plan_bytes: plan.bytes(), plan, views })
@@ -188,13 +191,35 @@ impl Template {
                 |it: &&Expression| matches!((literal, it), (Literal::Range(_), _) | (_, Expression::Apply(..)));
             literal.expressions().filter(is_computed).any(|expression| has(expression, &is_number))
         };
-        let mut literals = self.plan.strata.iter().flat_map(|stratum| &stratum.rules).flat_map(|rule| &rule.body);
-        let is_rank = |it: &Literal| matches!(it, Literal::Aggregate(it) if matches!(it.fold, Fold::Nth { .. }));
-        !self.plan.negates_range && !literals.any(|literal| computes(literal) || is_rank(literal))
+        !self.plan.negates_range && !self.rules().flat_map(|rule| &rule.body).any(computes) && !self.has_rank()
+    }
+
+    fn has_rank(&self) -> bool {
+        self.rules().any(Rule::is_ranked)
+    }
+
+    /// Whether an aggregate compares its demand with the rows of a group that a placeholder names.
+    fn may_hide_rank(&self) -> bool {
+        self.rules().any(|rule| {
+            let atoms = || rule.body.iter().filter_map(Literal::atom);
+            matches!(rule.body[..], [_, _, Literal::Test(Test::Less | Test::LessOrEqual, ..)])
+                && atoms().any(|atom| self.plan.relations[atom.relation.0].is_demand())
+                && atoms().any(Atom::has_constant)
+        })
+    }
+
+    fn rules(&self) -> impl Iterator<Item = &Rule> {
+        self.plan.strata.iter().flat_map(|stratum| &stratum.rules)
     }
 }
 
 impl Instance {
+    /// One whose shape is its whole text.
+    fn alone(text: &str, has_modest_ranks: bool, views: Views) -> Result<Instance, Diagnostics> {
+        let Text { skeleton, literals } = Text::whole(text);
+        Ok(Instance { template: Arc::new(Template::new(skeleton, has_modest_ranks, views)?), literals })
+    }
+
     /// The plan of this query alone.
     pub fn plan(&self) -> Plan {
         let Template { plan, views, .. } = &*self.template;

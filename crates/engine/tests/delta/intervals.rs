@@ -2,7 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use cutwater_datalog::{File, compile};
+use cutwater_datalog::{
+    File, compile,
+    reference::{Database, Reference, owned},
+};
+use cutwater_plan::Constant;
 
 use super::*;
 
@@ -102,6 +106,77 @@ fn the_first_three_take_few_rows_however_their_limit_is_written() {
         let mut tenant = tenant_with(budget, "s: number", &format!("answer(s) :- {body}."));
         assert_eq!(write(&mut tenant, STEP, (0..3000).map(|s| format!("+0,{s}"))), ["0: +2997 +2998 +2999"], "{body}");
         assert_eq!(write(&mut tenant, STEP, ["-0,2998"]), ["0: +2996 -2998"], "{body}");
+    }
+}
+
+const CONSTANT_GROUP: &str = "answer(s) :- step(0, s), count : { step(0, t), t > s } < 3.";
+
+#[test]
+fn so_do_those_of_a_group_that_a_constant_names() {
+    let budget = Budget { rows: 31_000, work: 2_000_000, ..Budget::default() };
+    let mut tenant = tenant_with(budget, "s: number", CONSTANT_GROUP);
+    assert_eq!(write(&mut tenant, STEP, (0..30_000).map(|s| format!("+0,{s}"))), ["0: +29997 +29998 +29999"]);
+    assert_eq!(write(&mut tenant, STEP, ["-0,29998"]), ["0: +29996 -29998"]);
+    let before = tenant.usage().work;
+    assert_eq!(write(&mut tenant, STEP, ["-0,7"]), NOTHING);
+    assert!(tenant.usage().work - before < 200);
+}
+
+/// The other rule counts an equal group, which is no rank.
+#[test]
+fn such_a_rank_takes_no_more_memory_than_its_pairs_however_few_those_are() {
+    for (rows, others) in (0..12).flat_map(|rows| [(rows, 0), (rows, 5000)]) {
+        let [ranked, paired] = [0, 1].map(|counted| {
+            let rule = format!(
+                "answer(x) :- wide(0, x, s, _, _, _), count : {{ wide({counted}, _, t, _, _, _), t > s }} < 3."
+            );
+            let mut tenant = tenant_with(Budget::default(), "s: number", &rule);
+            let groups = [(0, rows), (1, rows), (2, others)].into_iter();
+            write(
+                &mut tenant,
+                3,
+                groups.flat_map(|(group, rows)| (0..rows).map(move |s| format!("+{group},{s},{s},0,0,0"))),
+            );
+            tenant.usage().bytes
+        });
+        assert!(ranked <= paired, "{rows} rows take {ranked} bytes, and their pairs {paired}");
+    }
+}
+
+#[test]
+fn such_a_rank_agrees_with_the_reference() {
+    let bodies = [
+        "count : { wide(0, _, _, t, _, _), t > s } < 3",
+        "count : { wide(0, g, _, t, _, _), t <= s } <= 2",
+        "r = count : { wide(0, g, _, t, _, _), s <= t }, r = 2, x != 1",
+        "step(x, g), count : { wide(0, _, _, t, _, _), t < s } = 0",
+        "!step(x, g), count : { wide(0, g, _, t, _, _), t > s } < 2, count : { wide(0, _, _, t, _, _), t < s } < 9",
+    ];
+    for (seed, body) in (0..20).flat_map(|seed| bodies.map(|body| (seed, body))) {
+        let (rng, rule) =
+            (&mut fastrand::Rng::with_seed(seed), format!("answer(x, s) :- wide(0, g, x, s, _, _), {body}."));
+        let declarations =
+            ".decl wide(a: number, b: number, c: number, d: number, e: number, f: number) .input wide, step";
+        let text = format!("{declarations} .decl step, answer({COLUMNS}) .output answer {rule}");
+        let plan = instance(&format!(".decl answer({COLUMNS}) .output answer {rule}")).plan();
+        assert!(plan.strata.iter().flat_map(|it| &it.rules).any(cutwater_plan::Rule::is_ranked), "{rule}");
+        let reference = Reference::new(&[File::new("ranks.dl", text)]).unwrap();
+        let (mut tenant, mut inputs) = (tenant_with(Budget::default(), COLUMNS, &rule), Database::new());
+        for _ in 0..12 {
+            for (view, name, ends) in [(STEP, "step", &[4, 2][..]), (3, "wide", &[2, 2, 4, 3 + seed as i64, 2, 1])] {
+                let (rows, mut list) = (inputs.entry(name.into()).or_default(), ChangesBuilder::default());
+                let mut toggled = BTreeSet::from_iter(rows.iter().filter(|_| rng.u8(..4) == 0).cloned());
+                let row = |_| Vec::from_iter(ends.iter().map(|&end| Constant::Number(rng.i64(0..end))));
+                toggled.extend((0..1 << (seed % 5)).map(row));
+                let sign = |row| if rows.contains(row) { Sign::Delete } else { Sign::Insert };
+                toggled.iter().for_each(|row| list.push_values(sign(row), row.iter().map(Constant::value)));
+                *rows = &*rows ^ &toggled;
+                tenant.change(view, &list.finish());
+            }
+            commit(&mut tenant);
+            let answer = BTreeSet::from_iter(tenant.answer(QueryId(0)).iter().map(|(_, row)| owned(row)));
+            assert_eq!(answer, reference.evaluate(&inputs)["answer"], "seed {seed}: {rule}");
+        }
     }
 }
 
