@@ -9,6 +9,6 @@ A query that 0.8.0 served failed for a quota, and a program for `memory`.
 
 **The fix.** The rewrite is undone. One relation for each array would have mended this case, but would still store elements that the join only passes through.
 
-**The cost.** 1049 and 1050 are open again.
+**The cost.** 1049 and 1050 were open again, until they were mended [below the rules](../joins-on-computed-values.md).
 
 **The test.** `tests/system/language/test_two_arrays_of_a_document_are_not_multiplied.py`.

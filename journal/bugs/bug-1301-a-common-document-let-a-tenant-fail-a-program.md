@@ -12,6 +12,6 @@ The other case is `sev(t, c) :- finding(t, c), affects(c, k), exploited(k)`, who
 **The fix.** The rewrite of documents is undone, as for [1300](bug-1300-two-arrays-of-a-document-were-multiplied.md).
 And where one added relation drops the tenant, each of the others now has the column into which its rule copies one. That bears only on who is blamed, and changes no plan.
 
-**The cost.** 1049 and 1050 are open again.
+**The cost.** 1049 and 1050 were open again, until they were mended [below the rules](../joins-on-computed-values.md).
 
 **The tests.** `test_a_common_document_lets_no_tenant_fail_a_program.py` and `test_a_common_intermediate_lets_no_tenant_fail_a_program.py`, in `tests/system/programs`.

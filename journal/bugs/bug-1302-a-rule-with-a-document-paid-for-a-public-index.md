@@ -8,6 +8,6 @@
 
 **The fix.** The rewrite is undone, as for [1300](bug-1300-two-arrays-of-a-document-were-multiplied.md).
 
-**The cost.** 1049 and 1050 are open again.
+**The cost.** 1049 and 1050 were open again, until they were mended [below the rules](../joins-on-computed-values.md).
 
 **The test.** `tests/system/language/test_a_rule_with_a_document_pays_for_no_public_index.py`.

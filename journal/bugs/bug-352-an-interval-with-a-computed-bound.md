@@ -1,6 +1,4 @@
-# Bug 352: an interval with a computed bound is scanned
-
-Open. A fix was built and undone.
+# Bug 352: an interval with a computed bound was scanned
 
 **Found by** an independent test of the core.
 
@@ -13,7 +11,7 @@ and no relation is added for a computed bound, as one is for a computed key.
 
 In a query there was a second scan. The rule that finds an overflow of `first + size` has only `first <= ip` to join on, and no suspicion guarded it.
 
-**What was built** (4227c393, 55ea3780). An end in the index of intervals could be a sum of expressions in the row's numbers. And a query that joined on an interval got a suspicion without that join.
+**A fix that was undone** (4227c393, 55ea3780). An end in the index of intervals could be a sum of expressions in the row's numbers. And a query that joined on an interval got a suspicion without that join.
 
 | option | why not |
 |---|---|
@@ -23,7 +21,7 @@ In a query there was a second scan. The rule that finds an overflow of `first + 
 
 So a tenant had four such indexes for each view, which counted for nothing. A further query scanned.
 
-**Why it was undone.** An independent test of the fix found three faults. They end healthy queries, which is worse than a bug with a way round.
+**Why.** An independent test of the fix found three faults. They end healthy queries, which is worse than a bug with a way round.
 
 | fault | its test, in `tests/system` |
 |---|---|
@@ -33,6 +31,9 @@ So a tenant had four such indexes for each view, which counted for nothing. A fu
 
 A new index is either charged, and ends what fitted, or free, and then needs a cap that does not depend on the past. No simple rule for that was found.
 
-**A way round.** Keep both bounds in columns.
+**The fix** adds no index. The scan gets a [sieve](../joins-on-computed-values.md), which works out each block's bounds once for a join, and sorts them. That serves any bounds, also `ip - first < size`, and texts such as those of `ip_first` and `semver_key`.
+The rules that find a query's overflows get one too. The three tests above still pass.
 
-**The test.** `tests/system/language/test_an_interval_with_a_computed_bound_is_joined.py` is expected to fail, and its control passes.
+**The cost.** Such a join runs on one thread. A write of one address still reads all blocks, so a large table that is often asked is better off with both bounds in columns.
+
+**The tests.** `tests/system/language/test_an_interval_with_a_computed_bound_is_joined.py`, and `crates/engine/tests/delta/pairs.rs`.

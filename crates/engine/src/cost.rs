@@ -5,6 +5,8 @@ use cutwater_rows::Value;
 
 use crate::budget::BYTES_PER_WORK;
 
+/// A symbol is worth remembering from this much work on, which is that of parsing about 400 bytes.
+pub const COSTLY_WORK: usize = 64;
 /// The work of compiling a pattern of `match`, at worst.
 const PATTERN_WORK: usize = 20_000;
 /// How many states of its automaton are followed for a unit of work.

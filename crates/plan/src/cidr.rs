@@ -87,6 +87,15 @@ impl Block {
         written.expect("memory takes any text");
     }
 
+    /// Its first address and its last, as texts that compare as addresses do.
+    pub fn sortable_ends(self) -> [Vec<u8>; 2] {
+        [self.first(), self.last()].map(|address| {
+            let mut text = Vec::new();
+            Block::write_sortable(address, &mut text);
+            text
+        })
+    }
+
     /// Whether it has every address of the other.
     pub fn contains(self, other: Block) -> bool {
         self.width == other.width && self.length <= other.length && self.bits == prefix(other.bits, self.length)

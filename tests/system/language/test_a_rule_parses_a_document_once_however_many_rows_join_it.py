@@ -1,6 +1,7 @@
 """A rule parses a document once, however many new rows join it.
 
-One account has a document of 400 kB. A program and a query each have the plainest join with it:
+One account has a document of 400 kB. A program and a query each have the plainest join with it. The control writes
+the machines first.
 """
 
 import json
@@ -25,12 +26,8 @@ ROLES = [{"Name": f"role-{n:06}", "Arn": "arn:aws:iam::123456789012:role/x"} for
 MACHINES = 10_000
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize(
-    "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(1049, match="units of work")), False],
-    ids=["trigger", "control"],
-)
+@pytest.mark.bug(1049)
+@pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
 def test_a_rule_parses_a_document_once_however_many_rows_join_it(trigger):
     writes = [{"account": [["t", {"Region": "eu-1", "Roles": ROLES}]]}, {"vm": [["t", n] for n in range(MACHINES)]}]
     first, second = writes if trigger else reversed(writes)

@@ -15,11 +15,8 @@ RULE = ".decl q(ip: number) .output q q(ip) :- block(first, _size, _end), addres
 ROWS = 3000
 
 
-@pytest.mark.parametrize(
-    "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(352, match="has ended.*`work`")), False],
-    ids=["trigger", "control"],
-)
+@pytest.mark.bug(352)
+@pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
 def test_an_interval_with_a_computed_bound_is_joined(trigger):
     with Cluster(FILES, "--replicas", 1) as cluster:
         cluster.register("t", "q", RULE % ("first + _size" if trigger else "_end"))

@@ -1,6 +1,6 @@
 """A rule joins the elements of an array with a relation by their key, also if both have the tenant's variable.
 
-One transaction has a page of 5,000 instances, 100 kB, and an address for each. A query joins them by id:
+One transaction has a page of 5,000 instances, 100 kB, and an address for each. A query joins them by id.
 """
 
 import pytest
@@ -16,11 +16,8 @@ FILES = {
 INSTANCES = [f"i-{n:08}" for n in range(5000)]
 
 
-@pytest.mark.parametrize(
-    "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(1050, match="a join of 5,000")), False],
-    ids=["trigger", "control"],
-)
+@pytest.mark.bug(1050)
+@pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
 def test_the_elements_of_an_array_are_joined_by_their_key(trigger):
     rule = f""".decl placed(vm: symbol, ip: number) .output placed
         placed(vm, ip) :- page(t, d), i = json_each(d, "/Instances"), vm = json_text(i, "/id"),

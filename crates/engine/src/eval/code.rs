@@ -162,6 +162,11 @@ impl Op {
         }
     }
 
+    /// Whether it may hold more than once.
+    pub fn multiplies(&self) -> bool {
+        matches!(self, Op::Scan { .. } | Op::IntervalScan { .. } | Op::Enumerate { .. })
+    }
+
     /// Whether it holds once at most, and does nothing else.
     pub fn is_filter(&self) -> bool {
         let is_lookup = matches!(self, Op::Present(_) | Op::Absent(_) | Op::Fold { .. });
@@ -191,6 +196,54 @@ impl Op {
     pub fn makes_symbol(&self) -> bool {
         matches!(self, Op::Apply { functor, arguments: [Some(first), ..], .. } if functor.result(first.kind) == Type::Symbol)
     }
+}
+
+/// How a `Scan`, or the `Enumerate` of a document's members, can leave out rows that the steps behind it would drop. `join::sieves`
+/// says more.
+#[derive(Default)]
+pub struct Sieve {
+    /// The place of that step.
+    pub at: u32,
+    /// The registers that decide what it finds, and what follows from that: words, and symbols that may be temporary.
+    pub key: Vec<Register>,
+    pub texts: Vec<Register>,
+    /// How many of the steps behind it are concerned, and how many of those come before the first that depends on the binding.
+    pub length: u8,
+    pub front: u8,
+    /// A bit for each of them that can be run for a row alone, and the same for a binding.
+    pub row_steps: u64,
+    pub binding_steps: u64,
+    /// Without one, any row that passes its own steps fits any binding.
+    pub tie: Option<Tie>,
+    /// The row's and the binding's terms of the sums that need both, each with the place of its sum among those steps.
+    pub addends: [Vec<(u8, Register)>; 2],
+    /// Whether one changed row may come to a row or member many times.
+    pub is_repeated: bool,
+}
+
+impl Sieve {
+    pub const MOST_STEPS: usize = u64::BITS as usize;
+    pub const MOST_ADDENDS: usize = 4;
+}
+
+/// A row can fit a binding only if their spans overlap. Each has a first value and a last.
+pub struct Tie {
+    pub order: Order,
+    pub row: [Terms; 2],
+    pub binding: [Terms; 2],
+}
+
+/// A value, or numbers to add up, each with its sign.
+pub type Terms = Vec<(i8, Operand)>;
+
+/// What the values of a tie are compared as.
+#[derive(Clone, Copy)]
+pub enum Order {
+    Values,
+    /// They have to be equal.
+    Hashes,
+    /// Each is a block of addresses.
+    Addresses,
 }
 
 /// Which changes of a table start a join, and how.
@@ -267,6 +320,8 @@ pub struct Code {
     pub ops: Vec<Op>,
     /// For each of those in a program that keeps tenants apart, the register of the tenant, if it has been or is being bound.
     pub tenant_registers: Vec<Option<Register>>,
+    /// In the order of their steps. They count against no quota.
+    pub sieves: Vec<Sieve>,
     /// The registers and offsets of keys, patterns and heads.
     pub numbers: Vec<u32>,
     /// The constants, and room for all other values.
@@ -289,6 +344,13 @@ impl Code {
         &self.numbers[span.range()]
     }
 
+    /// Those of the steps at these places.
+    #[inline]
+    pub fn sieves_in(&self, ops: Range<usize>) -> &[Sieve] {
+        let [start, end] = [ops.start, ops.end].map(|at| self.sieves.partition_point(|it| (it.at as usize) < at));
+        &self.sieves[start..end]
+    }
+
     pub fn add_numbers(&mut self, numbers: impl IntoIterator<Item = u32>) -> Span {
         let start = self.numbers.len();
         self.numbers.extend(numbers);
@@ -302,6 +364,7 @@ impl Code {
             triggers,
             ops,
             tenant_registers: _,
+            sieves: _,
             numbers,
             registers,
             symbols,
@@ -320,6 +383,7 @@ impl Code {
         self.rules.shrink_to_fit();
         self.triggers.shrink_to_fit();
         self.ops.shrink_to_fit();
+        self.sieves.shrink_to_fit();
         self.numbers.shrink_to_fit();
     }
 }

@@ -186,7 +186,10 @@ impl Derived {
                 with_touched(join, trigger, |join, rows| {
                     let task = Task { ops: trigger.ops, seeds: Some((trigger, rows)) };
                     match &mut deferred.lanes {
-                        lanes if lanes.is_empty() => *lanes = join.begin(task)?,
+                        lanes if lanes.is_empty() => {
+                            join.prepare(rows.len());
+                            *lanes = join.begin(task)?
+                        }
                         lanes => join.take_turn(task, lanes)?,
                     }
                     if !deferred.lanes.is_empty() {
@@ -209,6 +212,9 @@ impl Derived {
             Join { code, store, context, scratch, meter, reader, shared, borrowed: None, pass, head, maintenance };
         let done = work(&mut join, rounds);
         join.abandon();
+        if join.scratch.deferred.last().is_none_or(|paused| paused.lanes.is_empty()) {
+            join.forget();
+        }
         code.registers = scratch.frame.end();
         done
     }

@@ -164,7 +164,7 @@ impl Join<'_, '_> {
             Op::ChoosePlan(_) | Op::Jump(_) | Op::ScanIfFewer { .. } | Op::Endpoint { .. } => true,
             _ => false,
         };
-        let register = self.code.tenant_registers[at];
+        let register = self.code.tenant_registers[at].filter(|&it| Some(it) != self.scratch.sieves.unbound);
         // A later step will know.
         if register.as_ref().is_some_and(binds) {
             return Ok(());

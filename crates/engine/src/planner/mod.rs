@@ -2,7 +2,8 @@
 //!
 //! `rewrite` first adds intermediate relations to the plan. Each rule then gets one `order` for running from scratch,
 //! from which its `stages` follow, and from those the `sequence` of each join. `interval` finds the searches that an
-//! interval index can serve, and `in_place` the views that need no projection. `writer` emits the code, and `explain` describes it in text.
+//! interval index can serve, and `in_place` the views that need no projection. `writer` emits the code, `sieves` finds the pairs
+//! that it can skip, and `explain` describes it in text.
 
 mod explain;
 mod in_place;
@@ -10,6 +11,7 @@ mod interval;
 mod order;
 pub mod rewrite;
 mod sequence;
+mod sieves;
 mod stages;
 mod writer;
 
@@ -43,7 +45,7 @@ pub use self::{explain::explain, in_place::InPlace};
 
 /// How many values the registers of a join may hold for a batch. That memory is charged to nobody.
 const FRAME_VALUES: usize = 1 << 16;
-/// The author has not asked for the code that finds errors. So that is free, but a query is charged at least all its code divided by this.
+/// The author has not asked for the code that finds errors, nor for that of a modest rank. So that is free, but a query is charged at least all its code divided by this.
 const LEAST_CHARGED_SHARE: usize = 4;
 
 /// Where a plan's inputs come from.
@@ -157,11 +159,11 @@ struct Planner<'a, 'i> {
     /// By relation.
     uses: Vec<Use>,
     checks: Vec<bool>,
-    /// Whether the stratum that is being written is of such checks.
-    is_check: bool,
-    /// The bytes so far: of all, and of the checks.
+    /// Whether the code that is being written is free.
+    is_free: bool,
+    /// The bytes so far: of all, and of that.
     bytes: usize,
-    check_bytes: usize,
+    free_bytes: usize,
     tenants: Preserved,
     inputs: Inputs<'i>,
     symbols: &'a mut Symbols,
@@ -202,9 +204,9 @@ impl<'a, 'i> Planner<'a, 'i> {
             plan,
             uses: uses(plan),
             checks: plan.checks(),
-            is_check: false,
+            is_free: false,
             bytes: plan.relations.len() * size_of::<Table>(),
-            check_bytes: 0,
+            free_bytes: 0,
             tenants: Preserved::new(),
             inputs,
             symbols,
@@ -235,15 +237,25 @@ impl<'a, 'i> Planner<'a, 'i> {
         stratum.relations.iter().all(|relation| self.checks[relation.0])
     }
 
+    /// Whether it takes the best of a demand. A query for a few rows must not be charged more for that than it saves.
+    fn has_modest_rank(&self, rule: &plan::Rule) -> bool {
+        rule.body.iter().any(|literal| {
+            matches!(literal, Literal::Aggregate(plan::Aggregate { fold: Fold::Nth { .. }, atom, .. })
+                if self.plan.relations[atom.relation.0].is_demand())
+        })
+    }
+
     fn stratum(&mut self, stratum: &plan::Stratum) -> Metered {
-        self.is_check = self.has_only_checks(stratum);
-        self.check_bytes += usize::from(self.is_check) * stratum.relations.len() * size_of::<Table>();
+        let is_check = self.has_only_checks(stratum);
+        self.is_free = is_check;
+        self.free_bytes += usize::from(is_check) * stratum.relations.len() * size_of::<Table>();
         let prunings: Box<_> = stratum.relations.iter().filter_map(|&relation| self.pruning(relation)).collect();
         let (first_summary, first_fact) = (self.store.summaries.len(), self.code.rules.len());
         let is_fact = |rule: &&plan::Rule| rule.body.iter().all(|literal| literal.atom().is_none());
         stratum.rules.iter().filter(is_fact).try_for_each(|fact| self.rule(fact, &stratum.relations))?;
         let (first_rule, mut has_input) = (self.code.rules.len(), false);
         for rule in stratum.rules.iter().filter(|rule| !is_fact(rule)) {
+            self.is_free = is_check || self.has_modest_rank(rule);
             let copied = copied_columns(rule).filter(|&(relation, _)| self.is_loaded_in_part(relation));
             match (copied, &mut self.inputs) {
                 // The input needs no table of its own: each of its rows counts as a derivation of the head.
@@ -431,8 +443,8 @@ impl<'a, 'i> Planner<'a, 'i> {
         let bytes = self.code.bytes() - bytes_before;
         self.meter.spend(bytes / size_of::<u32>())?;
         self.bytes += bytes;
-        self.check_bytes += usize::from(self.is_check) * bytes;
-        let uncharged = self.check_bytes.min(self.bytes - self.bytes / LEAST_CHARGED_SHARE);
+        self.free_bytes += usize::from(self.is_free) * bytes;
+        let uncharged = self.free_bytes.min(self.bytes - self.bytes / LEAST_CHARGED_SHARE);
         let earlier = std::mem::replace(&mut self.code.uncharged_bytes, uncharged);
         self.meter.grow(Size::of_bytes(bytes + earlier) - Size::of_bytes(uncharged))
     }

@@ -9,7 +9,7 @@ use cutwater_store::table::{
     words::{split_words, width},
 };
 
-use super::{AtomSource, Body, Inputs, Planner};
+use super::{AtomSource, Body, Inputs, Planner, sieves};
 use crate::{
     budget::Metered,
     eval::{
@@ -68,11 +68,24 @@ impl<'l, 'a, 'i> JoinWriter<'l, 'a, 'i> {
             JoinWriter { planner, body, seed, registers, assigned, temporaries: 0, choose_plans: BTreeMap::new() };
         let trigger = seed.map(|seed| writer.trigger(seed));
         writer.follow(sequence)?;
+        writer.add_sieves(start);
         planner.explanation.depth -= 2;
         let ops = Span::new(start..planner.code.ops.len());
         planner.code.triggers.extend(trigger.map(|trigger| Trigger { ops, ..trigger }));
         planner.charge(bytes)?;
         Ok(ops)
+    }
+
+    /// Adds those of the join that begins at this step.
+    fn add_sieves(&mut self, start: usize) {
+        let (Planner { code, temporaries, .. }, info) = (&mut *self.planner, &self.body.info);
+        let words =
+            |it: &Variable| self.assigned[it.0].map(|first| first..first + width(info.rule.variables[it.0]) as u32);
+        let parameters = &Vec::from_iter(info.parameters.iter().filter_map(words).flatten());
+        let is_constant = &|it: Register| [it, it - 1].iter().all(|first| temporaries.binary_search(first).is_err());
+        let setting = sieves::Setting { is_constant, parameters, is_query: info.is_query };
+        let found = sieves::find(code, start..code.ops.len(), &setting);
+        code.sieves.extend(found);
     }
 
     pub fn literal(&mut self, at: usize) -> Metered {

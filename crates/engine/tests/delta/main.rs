@@ -14,6 +14,7 @@ mod intervals;
 mod joins;
 mod memory;
 mod naive;
+mod pairs;
 mod parallel;
 mod plans;
 mod profiles;

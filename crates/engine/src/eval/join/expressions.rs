@@ -14,7 +14,7 @@ use cutwater_store::{
     table::words::{width, word_at},
 };
 
-use super::{ChoicePoint, Context, Join, Remaining, Scratch, frame::Frame};
+use super::{ChoicePoint, Context, Join, Remaining, Scratch, frame::Frame, memo::Outcome};
 use crate::{
     budget::{Limit, Metered, Size},
     cost,
@@ -106,8 +106,10 @@ impl Join<'_, '_> {
     pub(super) fn apply(&mut self, at: usize, first: usize) -> Metered<bool> {
         let Op::Apply { functor, arguments, result, guard } = self.code.ops[at] else { unreachable!("a functor") };
         let enough = self.context.symbols.bytes() + TEMPORARY_BYTES * self.batch_rows();
-        let shared = self.lent_symbols();
-        let (Scratch { frame, text, made, choice_points, .. }, own) = (&mut *self.scratch, &mut self.context.symbols);
+        let (shared, room) = (self.lent_symbols(), self.room());
+        let has_memo = self.code.ops[at].makes_symbol() && !self.scratch.sieves.is_sifting;
+        let (Scratch { frame, text, made, choice_points, memo, shared_work, .. }, own) =
+            (&mut *self.scratch, &mut self.context.symbols);
         // What was loaded for the first bindings has stayed.
         arguments.iter().flatten().filter(|_| first == 0).for_each(|&it| load(frame, it, shared.unwrap_or(own)));
         guard.iter().filter(|_| first == 0).for_each(|guard| frame.load_number(guard.before));
@@ -120,28 +122,40 @@ impl Join<'_, '_> {
                 next += 1;
                 continue;
             }
-            let values =
-                arguments.map(|it| it.map_or(Value::Number(0), |it| value(frame, it, next, shared.unwrap_or(own))));
-            let values = &values[..arguments.iter().flatten().count()];
-            let value = functor.apply(values, text);
-            self.meter.spend(INTERN_WORK + cost::of_functor(functor, values, value))?;
-            let value = match value {
-                None if functor == Functor::Cat && self.reader.is_some() => return Err(Limit::Symbol),
-                None => {
-                    undefined += usize::from(functor.fault(values) != Fault::Missing);
-                    None
+            let call = || (functor, arguments.map(|it| it.map(|it| (it.kind, word_or_number(frame, it, next)))));
+            let known = (has_memo && !memo.results.is_empty()).then(|| memo.results.get(&call())).flatten();
+            let outcome = if let Some(&outcome) = known {
+                self.meter.spend(INTERN_WORK)?;
+                outcome
+            } else {
+                let values =
+                    arguments.map(|it| it.map_or(Value::Number(0), |it| value(frame, it, next, shared.unwrap_or(own))));
+                let values = &values[..arguments.iter().flatten().count()];
+                let value = functor.apply(values, text);
+                let work = cost::of_functor(functor, values, value);
+                self.meter.spend(INTERN_WORK + work)?;
+                let outcome = match value {
+                    None if functor == Functor::Cat && self.reader.is_some() => return Err(Limit::Symbol),
+                    None if functor.fault(values) == Fault::Missing => Outcome::Missing,
+                    None => Outcome::Malformed,
+                    Some(Value::Number(number)) => Outcome::Value(number),
+                    Some(Value::Symbol(text)) => {
+                        // The text may be a part of a symbol, which interning could move.
+                        let (text, before) = (text.to_vec(), own.bytes());
+                        let word = own.intern_temporary(&text, made);
+                        self.meter.grow(Size::of_bytes(own.bytes() - before))?;
+                        Outcome::Value(word.into())
+                    }
+                };
+                if has_memo && work >= cost::COSTLY_WORK {
+                    *shared_work += work as i64;
+                    memo.note(call(), outcome, own, room);
                 }
-                Some(Value::Number(number)) => Some(number),
-                Some(Value::Symbol(text)) => {
-                    // The text may be a part of a symbol, which interning could move.
-                    let (text, before) = (text.to_vec(), own.bytes());
-                    let word = own.intern_temporary(&text, made);
-                    self.meter.grow(Size::of_bytes(own.bytes() - before))?;
-                    Some(word.into())
-                }
+                outcome
             };
-            results.push(value.unwrap_or(0));
-            defined.push(value.is_some());
+            undefined += usize::from(matches!(outcome, Outcome::Malformed));
+            results.push(if let Outcome::Value(value) = outcome { value } else { 0 });
+            defined.push(matches!(outcome, Outcome::Value(_)));
             next += 1;
         }
         if next < frame.bindings() {
@@ -194,9 +208,14 @@ impl Join<'_, '_> {
         if next < steps.len() {
             self.leave(at, Remaining::Numbers { steps, next });
         }
+        self.go_on_with_numbers(result, &numbers, parents)
+    }
+
+    /// Goes on with each of some numbers, together with its parent binding.
+    pub(super) fn go_on_with_numbers(&mut self, result: Register, numbers: &[i64], parents: Buffer) -> bool {
         if !numbers.is_empty() {
             self.scratch.frame.descend(parents, numbers.len());
-            self.scratch.frame.bind_numbers(result, &numbers);
+            self.scratch.frame.bind_numbers(result, numbers);
         }
         !numbers.is_empty()
     }
@@ -229,7 +248,7 @@ impl Join<'_, '_> {
 }
 
 /// Loads an operand, and asks for the memory of its texts.
-fn load(frame: &mut Frame, Operand { register, kind }: Operand, symbols: &Symbols) {
+pub(super) fn load(frame: &mut Frame, Operand { register, kind }: Operand, symbols: &Symbols) {
     if kind == Type::Number {
         return frame.load_number(register);
     }
@@ -237,8 +256,20 @@ fn load(frame: &mut Frame, Operand { register, kind }: Operand, symbols: &Symbol
     symbols.prefetch(frame.column(register));
 }
 
+fn word_or_number(frame: &Frame, Operand { register, kind }: Operand, binding: usize) -> i64 {
+    match kind {
+        Type::Symbol => word_at(frame.column(register), binding).into(),
+        Type::Number => frame.numbers(register).get(binding),
+    }
+}
+
 #[inline]
-fn value<'s>(frame: &Frame, Operand { register, kind }: Operand, binding: usize, symbols: &'s Symbols) -> Value<'s> {
+pub(super) fn value<'s>(
+    frame: &Frame,
+    Operand { register, kind }: Operand,
+    binding: usize,
+    symbols: &'s Symbols,
+) -> Value<'s> {
     match kind {
         Type::Symbol => Value::Symbol(symbols.text(word_at(frame.column(register), binding))),
         Type::Number => Value::Number(frame.numbers(register).get(binding)),

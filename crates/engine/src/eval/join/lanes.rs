@@ -169,13 +169,12 @@ impl Join<'_, '_> {
         self.meter.resume_watchdog(checkpoint)
     }
 
-    /// It is not if it makes symbols or records reads, or if its work depends on the rows that it has derived so far.
+    /// It is not if it makes symbols or sieves, or records reads, or if its work depends on the rows that it has derived so far.
     fn is_divisible(&self, task: Task) -> bool {
         let scans_head =
             |op: &Op| matches!(op, Op::Scan { index: None, search, .. } if search.source == Source::Own(self.head));
-        !self.code.ops[task.ops.range()]
-            .iter()
-            .any(|op| op.changes_context() || matches!(op, Op::Read { .. }) || scans_head(op))
+        let is_serial = |op: &Op| op.changes_context() || matches!(op, Op::Read { .. }) || scans_head(op);
+        !self.code.ops[task.ops.range()].iter().any(is_serial) && self.code.sieves_in(task.ops.range()).is_empty()
     }
 
     fn turn_work(&self) -> usize {

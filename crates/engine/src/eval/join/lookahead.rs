@@ -26,7 +26,8 @@ type Branch<'a> = (u32, &'a [u32]);
 impl Join<'_, '_> {
     /// Those of the `undecided` bindings that had better take an independent branch than the preferred one.
     ///
-    /// Only those are charged for the counting. For any other it is less work than the branch that it then takes.
+    /// Only those are charged for the counting. For any other it is less work than the branch that it then takes. What goes into
+    /// the memo or a sieve is always charged, as that branch then has it for nothing.
     pub(super) fn look_ahead(
         &mut self,
         [preferred, other]: [Branch; 2],
@@ -56,7 +57,7 @@ impl Join<'_, '_> {
     /// For each binding that is wanted, how many rows of the scan at this place pass its filters and have rows to go on with.
     fn survivors(&mut self, at: usize, is_wanted: impl Fn(usize) -> bool) -> Metered<Buffer> {
         let (bindings, end) = (self.scratch.frame.bindings(), at + 1 + self.filters(at).count());
-        let (work, undefined, base) = (self.meter.work, self.context.undefined, self.base());
+        let (work, undefined, base) = (self.meter.work + self.scratch.shared_work, self.context.undefined, self.base());
         let (scan, mut survivors) = (self.open(at).of(bindings, is_wanted), Buffer::filled(0, bindings));
         self.scratch.frame.bind(ORIGIN, (0..bindings as u32).collect());
         self.leave(at, Remaining::Rows(scan));
@@ -72,7 +73,7 @@ impl Join<'_, '_> {
             }
             Ok(None)
         })?;
-        (self.meter.work, self.context.undefined) = (work, undefined);
+        (self.meter.work, self.context.undefined) = (work - self.scratch.shared_work, undefined);
         Ok(survivors)
     }
 

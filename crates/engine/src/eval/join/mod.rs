@@ -13,8 +13,11 @@ mod expressions;
 mod frame;
 mod lanes;
 mod lookahead;
+mod memo;
 mod pass;
 mod searches;
+mod sieves;
+mod spans;
 
 use std::{collections::BTreeSet, ops::Range};
 
@@ -28,7 +31,9 @@ use cutwater_store::{
 
 use self::{
     frame::{Frame, Mark},
+    memo::Memo,
     searches::{IntervalScan, Scan},
+    sieves::{Sieves, Sifting},
 };
 use crate::{
     budget::{Meter, Metered, Size},
@@ -183,6 +188,12 @@ pub struct Scratch {
     choice_points: Vec<ChoicePoint>,
     /// The temporary symbols, in the order in which they were made.
     made: Vec<u32>,
+    memo: Memo,
+    pub(crate) sieves: Sieves,
+    /// The work that has gone into those two, of which any binding may have the benefit.
+    shared_work: i64,
+    /// How many changed rows the present join starts from.
+    seeds: usize,
     /// What the running rule has derived for an output that is not stored, or in a lane on another thread; and there, with which ranks.
     derived: Gathered,
     ranks: Gathered,
@@ -222,6 +233,7 @@ struct ChoicePoint {
 enum Remaining {
     Rows(Scan),
     Listed(IntervalScan),
+    Sifted(Sifting),
     /// The numbers of each binding, from `next` on.
     Numbers {
         steps: Vec<Steps>,
@@ -258,6 +270,7 @@ pub(crate) struct Join<'a, 'r> {
 impl<'a> Join<'a, '_> {
     /// Runs the steps of a join from scratch.
     pub fn run(&mut self, ops: Span) -> Metered {
+        self.prepare(0);
         self.finish(Task { ops, seeds: None })
     }
 
@@ -275,6 +288,9 @@ impl<'a> Join<'a, '_> {
             } else if let Some(ChoicePoint { at, rest, .. }) = self.scratch.choice_points.pop() {
                 next = self.resume(at, rest)?;
             } else if let Some((trigger, rows)) = task.seeds.filter(|_| seeds.start < seeds.end) {
+                if self.scratch.memo.is_full {
+                    self.forget();
+                }
                 let rows = &rows[seeds.start..seeds.end.min(seeds.start + self.batch_rows())];
                 seeds.start += rows.len();
                 self.meter.spend(rows.len())?;
@@ -359,7 +375,8 @@ impl<'a> Join<'a, '_> {
             Op::Select { condition, first, second, result } => self.select(condition, first, second, result),
             Op::Enumerate { bounds, .. } => {
                 let steps = self.steps(bounds);
-                self.enumerate(at, steps, 0)
+                let sizes = (0..).zip(&steps).map(|(binding, steps)| (binding, steps.remaining() as usize));
+                !self.leave_to_sieve(at, sizes) && self.enumerate(at, steps, 0)
             }
             Op::ScanIfFewer { bounds, scan } => return Ok(self.scan_if_fewer(bounds, scan as usize).then_some(at + 1)),
             Op::Jump(to) => return Ok(Some(to as usize)),
@@ -379,6 +396,7 @@ impl<'a> Join<'a, '_> {
         let holds = match rest {
             Remaining::Rows(scan) => self.scan(at, scan)?,
             Remaining::Listed(scan) => self.scan_intervals(at, scan)?,
+            Remaining::Sifted(sifting) => self.sift(at, sifting)?,
             Remaining::Numbers { steps, next } => self.enumerate(at, steps, next),
             Remaining::Symbols(next) => self.apply(at, next)?,
             Remaining::Branch(bindings) => {
@@ -400,7 +418,8 @@ impl<'a> Join<'a, '_> {
     fn undo(&mut self, mark: Mark, made: usize) {
         self.scratch.frame.undo(mark);
         if made < self.scratch.made.len() {
-            let (before, symbols) = (self.context.symbols.bytes(), &mut self.context.symbols);
+            let spared = self.scratch.memo.spare(&mut self.scratch.made, made, &self.context.symbols);
+            let (before, symbols) = (self.context.symbols.bytes() + spared, &mut self.context.symbols);
             symbols.free_temporaries(self.scratch.made.drain(made..).as_slice());
             self.meter.headroom = self.meter.headroom + Size::of_bytes(before - symbols.bytes());
         }

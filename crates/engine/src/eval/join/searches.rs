@@ -52,6 +52,8 @@ pub(super) struct Scan {
     done: usize,
     /// If it is for one binding, the members or records from this place on are left to another scan.
     end: usize,
+    /// Whether it has yet to be offered to its step's sieve.
+    is_new: bool,
 }
 
 /// The same in an interval index.
@@ -74,13 +76,17 @@ impl Opened {
     #[inline]
     pub fn of(self, bindings: usize, is_wanted: impl Fn(usize) -> bool) -> Scan {
         let bindings = filter(bindings, |binding| is_wanted(binding) & (word_at(&self.sizes, binding) > 0));
-        Scan { opened: self, bindings, next: 0, done: 0, end: usize::MAX }
+        Scan { opened: self, bindings, next: 0, done: 0, end: usize::MAX, is_new: true }
     }
 }
 
 impl Scan {
     pub fn is_done(&self) -> bool {
         self.next == self.bindings.len()
+    }
+
+    pub fn without_sieve(self) -> Scan {
+        Scan { is_new: false, ..self }
     }
 
     /// Gives away the second half of its bindings, or else of the rows of its last.
@@ -129,6 +135,7 @@ impl Scan {
 impl Join<'_, '_> {
     /// Finds the derivations that some rows gain or lose through one atom.
     pub fn seed(&mut self, trigger: &Trigger, rows: &[RowId]) -> Metered {
+        self.prepare(rows.len());
         let task = |rows| Task { ops: trigger.ops, seeds: Some((trigger, rows)) };
         if rows.len() < SAMPLE_SHARE * self.batch_rows() || self.pass.change < 0 || self.context.is_program {
             return self.finish(task(rows));
@@ -200,16 +207,28 @@ impl Join<'_, '_> {
 
     /// Goes on with the next batch of its rows.
     pub(super) fn scan(&mut self, at: usize, mut scan: Scan) -> Metered<bool> {
-        let Op::Scan { search, index, pattern } = self.code.ops[at] else { unreachable!("a scan") };
-        let most = self.batch_rows();
-        let (ids, parents) = scan.take(self.table(search.source).0, index, most);
+        let Op::Scan { search, pattern, .. } = self.code.ops[at] else { unreachable!("a scan") };
+        let sizes = scan.bindings.iter().map(|&it| (it, word_at(&scan.opened.sizes, it as usize) as usize));
+        if scan.is_new && self.leave_to_sieve(at, sizes) {
+            return Ok(false);
+        }
+        scan.is_new = false;
+        let (ids, parents) = self.next_rows(at, &mut scan);
         if !scan.is_done() {
             self.leave(at, Remaining::Rows(scan));
         }
         self.extend(search, pattern, ids, parents)
     }
 
-    /// The same with an interval index.
+    /// Takes that batch, with the binding of each row.
+    #[inline]
+    pub(super) fn next_rows(&mut self, at: usize, scan: &mut Scan) -> (Buffer, Buffer) {
+        let Op::Scan { search, index, .. } = self.code.ops[at] else { unreachable!("a scan") };
+        let most = self.batch_rows();
+        scan.take(self.table(search.source).0, index, most)
+    }
+
+    /// Goes on with the next batch of the rows in an interval index.
     pub(super) fn scan_intervals(&mut self, at: usize, scan: IntervalScan) -> Metered<bool> {
         let IntervalScan { mut groups, mut rows, mut next } = scan;
         let Op::IntervalScan { search, index, pattern } = self.code.ops[at] else { unreachable!("an interval") };
@@ -243,7 +262,13 @@ impl Join<'_, '_> {
     }
 
     /// Goes on with each of some rows that is visible and matches, together with its parent binding.
-    fn extend(&mut self, search: Search, pattern: Pattern, mut ids: Buffer, mut parents: Buffer) -> Metered<bool> {
+    pub(super) fn extend(
+        &mut self,
+        search: Search,
+        pattern: Pattern,
+        mut ids: Buffer,
+        mut parents: Buffer,
+    ) -> Metered<bool> {
         self.meter.spend(ids.len())?;
         let visibility = self.pass.visibility(search);
         let (table, frame) = self.table(search.source);

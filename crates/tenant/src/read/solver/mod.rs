@@ -3,6 +3,7 @@
 //! A call into a lower stratum runs until that stratum has nothing left to do, so negations and aggregates see all rows. A call within
 //! a recursion leaves a *consumer* with its goal, which goes on with each row that comes. So the stack grows with the rules, never with the rows.
 
+mod members;
 mod race;
 
 use std::collections::VecDeque;
@@ -20,7 +21,10 @@ use foldhash::{HashMap, fast::RandomState};
 use indexmap::{IndexMap, IndexSet};
 use smallvec::SmallVec;
 
-use self::race::Race;
+use self::{
+    members::{FEW_MEMBERS, Members},
+    race::Race,
+};
 use super::{
     Prepared, ReadError, ReadLimits, Target,
     words::{Texts, Word, Words, row_of, stored},
@@ -79,6 +83,9 @@ pub(super) struct Solver<'t> {
     arguments: Words,
     texts: Texts<'t>,
     patterns: Patterns,
+    /// The symbols that were costly to make, such as parsed documents, by their functor and its arguments.
+    costly: HashMap<(Functor, Words), Word>,
+    members: Members,
     /// By procedure and key.
     goals: IndexMap<(usize, Words), Goal, RandomState>,
     consumers: Vec<Consumer<'t>>,
@@ -107,7 +114,7 @@ impl<'t> Solver<'t> {
     ) -> Self {
         let mut texts = Texts::new(symbols);
         let arguments = arguments.iter().map(|&argument| texts.word(argument)).collect();
-        let (patterns, goals, consumers, jobs, races, reserve) = Default::default();
+        let (patterns, costly, members, goals, consumers, jobs, races, reserve) = Default::default();
         let (bytes, depth, has_overflowed) = (0, 0, false);
         Solver {
             prepared,
@@ -116,6 +123,8 @@ impl<'t> Solver<'t> {
             arguments,
             texts,
             patterns,
+            costly,
+            members,
             goals,
             consumers,
             jobs,
@@ -315,8 +324,10 @@ impl<'t> Solver<'t> {
     }
 
     fn enumerate(&mut self, place: Place<'t>, range: &Range, bindings: &mut Bindings) -> Solved<bool> {
-        let mut is_derived = false;
-        for number in self.steps(range, bindings)?.into_iter().flatten() {
+        let (mut is_derived, all) = (false, self.steps(range, bindings)?);
+        let are_many = all.as_ref().is_some_and(|all| all.remaining() > FEW_MEMBERS);
+        let found = if are_many { self.find_members(place, range, bindings)? } else { None };
+        for number in all.filter(|_| found.is_none()).into_iter().flatten().chain(found.into_iter().flatten()) {
             self.spend(1)?;
             bindings[range.variable.0] = Some(Word::Number(number));
             is_derived |= self.solve(Place { step: place.step + 1, ..place }, bindings)?;
@@ -488,7 +499,11 @@ impl<'t> Solver<'t> {
             let Some(word) = self.evaluate(argument, bindings)? else { return Ok(None) };
             words.push(word);
         }
-        let (values, scratch) = (few(words.iter().map(|&word| self.texts.value(word))), &mut Vec::new());
+        let call = (functor, words);
+        if let Some(&known) = self.costly.get(&call) {
+            return self.spend(1).map(|()| Some(known));
+        }
+        let (values, scratch) = (few(call.1.iter().map(|&word| self.texts.value(word))), &mut Vec::new());
         let result = functor.apply(&values, scratch);
         let work = cost::of_functor(functor, &values, result);
         self.has_overflowed |= match result {
@@ -503,7 +518,13 @@ impl<'t> Solver<'t> {
         };
         drop(values);
         self.spend(1 + work)?;
-        text.map_or(Ok(result), |text| self.word(Value::Symbol(&text)).map(Some))
+        let Some(text) = text else { return Ok(result) };
+        let word = self.word(Value::Symbol(&text))?;
+        if work >= cost::COSTLY_WORK {
+            self.costly.insert(call, word);
+            self.keep::<(Functor, Words, Word)>(0)?;
+        }
+        Ok(Some(word))
     }
 
     fn word(&mut self, value: Value) -> Solved<Word> {
