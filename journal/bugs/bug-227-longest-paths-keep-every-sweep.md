@@ -33,3 +33,10 @@ To count only chosen rows would have been shorter, but a large part in a relatio
 
 Such a recursion is collected more often, and so may count more work. `test_longest_paths_with_40_links_into_each_job_fit_the_rows` was seen to fail with ccd38e1d, and `so_do_those_with_many_links_into_each_job` has up to 100.
 The cycle and the workers were not looked at again.
+
+**The cycle** is two cases. Without a bound it is a true runaway: each way round makes every path longer, so no path is the longest, and no quota is enough. The error only said that the operator can raise the quota.
+It now adds that a relation which improves for ever along a cycle has no answer. That goes by the plan: a subsumed relation whose recursion computes. To prove a cycle takes as many sweeps as there are groups, which a large query does not reach within its quota.
+
+With a bound the answer is finite, and **that case is open.** Each improvement on the cycle follows from the row that it displaces, so a collection deletes them all, and nothing is collected once the groups fall back.
+The jobs behind the cycle then hold a row for each time round. To collect only those, the pruner would have to know which displaced rows their successors rest on. Nothing was built.
+Both tests are in `tests/system/language/test_recursion.py`.

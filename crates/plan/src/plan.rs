@@ -71,6 +71,15 @@ impl Plan {
         checks
     }
 
+    /// The name of a subsumed relation whose recursion computes with its number, if there is one.
+    pub fn improving_relation(&self) -> Option<&str> {
+        let computes =
+            |rule: &Rule| rule.body.iter().flat_map(Literal::expressions).any(|it| matches!(it, Expression::Apply(..)));
+        let strata = self.strata.iter().filter(|stratum| stratum.rules.iter().any(computes));
+        let mut relations = strata.flat_map(|stratum| &stratum.relations).map(|id| &self.relations[id.0]);
+        relations.find(|relation| relation.pruning.is_some()).map(|relation| declared_name(&relation.name))
+    }
+
     /// Whether a relation only says that there is an error, or that there may be one. Each part of the inputs can have its own rows of that.
     pub fn only_signals_errors(&self, relation: RelationId) -> bool {
         Some(relation) == self.errors || self.relations[relation.0].is_suspicion()

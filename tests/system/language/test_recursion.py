@@ -1,7 +1,7 @@
 """Longest paths by subsumption take a small share of the quotas, and the order of a rule's literals decides nothing."""
 
 import pytest
-from harness import Cluster
+from harness import Cluster, eventually
 from harness.steps import read
 
 NETWORK = 'sources.s.schema = "s.dl"\nviews.after = { from = "s.after", tenant_column = "tenant" }\n'
@@ -51,6 +51,40 @@ def test_longest_paths_with_40_links_into_each_job_fit_the_rows():
     for _, a, b, lag in links:
         starts[b] = max(starts[b], starts[a] + lag)
     assert answer(query, links, "quotas.default.rows = 200_000") == [[max(starts)]]
+
+
+LONGEST = """
+    .decl start(job: number, day: number)
+    start(0, 0).
+    start(b, %s) :- start(a, day), after(_, a, b, days).
+    start(a, early) <= start(a, late) :- early <= late.
+    .decl answer(last: number) .output answer
+    answer(last) :- last = max day : start(_, day)."""
+
+
+@pytest.mark.bug(227)
+@pytest.mark.parametrize("rows", [10_000, 1_000_000])
+@pytest.mark.parametrize("is_new", [False, True], ids=["answered", "new"])
+def test_longest_paths_along_a_cycle_fail_with_an_error_that_says_so(is_new, rows):
+    """Each way round makes every path longer, so none is the longest. Without the cycle the query comes back."""
+    files, back = {"s.dl": SCHEMA, "network.toml": NETWORK + f"quotas.default.rows = {rows}"}, [["t", 1, 0, 1]]
+    with Cluster(files, "--replicas", 1) as cluster:
+        position = cluster.write("s", insert={"after": [["t", 0, 1, 1]] + back * is_new})
+        cluster.register("t", "q", LONGEST % "day + days")
+        if not is_new:
+            assert read(cluster, position)[1]["rows"] == [[1]]
+            position = cluster.write("s", insert={"after": back})
+        status, body = read(cluster, position, patience=60)
+        assert status == 409 and "`start` improves for ever along a cycle" in body["detail"], body
+        position = cluster.write("s", delete={"after": back})
+        eventually(lambda: read(cluster, position)[1].get("rows") == [[1]], 120)
+
+
+@pytest.mark.known_issue(227, match="has ended")
+def test_longest_paths_behind_a_cycle_with_a_bound_fit_the_rows():
+    """Two jobs put each other off up to the day 500, and 500 others follow one of them."""
+    links = [["t", 0, 1, 1], ["t", 1, 0, 1], *(["t", 1, job, 1] for job in range(2, 502))]
+    assert answer(LONGEST % "min(day + days, 500)", links, "quotas.default.rows = 50_000") == [[500]]
 
 
 @pytest.mark.bug(228)

@@ -19,10 +19,15 @@ pub(crate) enum Failure {
 }
 
 impl Failure {
-    /// What its tenant is told.
-    pub(super) fn describe(self, quotas: Quotas) -> String {
+    /// What its tenant is told, given the relation that [may improve for ever](cutwater_plan::Plan::improving_relation).
+    pub(super) fn describe(self, quotas: Quotas, improving: Option<&str>) -> String {
         match self {
-            Failure::Quota(quota) => QuotaExceeded { quota, limit: quotas.get(quota) }.to_string(),
+            Failure::Quota(quota) => {
+                let caveat = improving.map(|name| {
+                    format!(", but if `{name}` improves for ever along a cycle in the data, it has no answer within any quota")
+                });
+                QuotaExceeded { quota, limit: quotas.get(quota) }.to_string() + &caveat.unwrap_or_default()
+            }
             Failure::Other(reason) => reason,
         }
     }

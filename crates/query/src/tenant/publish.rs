@@ -41,7 +41,12 @@ impl Tenant {
         }
         for (query, cut, failure) in std::mem::take(&mut task.output.judged) {
             if !self.id.is_fork() {
-                self.judge(query, cut, failure.describe(self.quotas), events);
+                let compiled = task.output.compiled.iter().find(|(id, _)| *id == query);
+                let improving = match compiled {
+                    Some((_, compiled)) => compiled.instance.template.plan.improving_relation(),
+                    None => self.queries.get(&query).and_then(|query| query.improving.as_deref()),
+                };
+                self.judge(query, cut, failure.describe(self.quotas, improving), events);
             } else if self.end(query, None, history) {
                 events.push(TenantEvent::Ended(query));
             }
@@ -188,7 +193,7 @@ impl Tenant {
         history: &mut History,
         events: &mut Vec<TenantEvent>,
     ) {
-        let reason = failure.describe(self.quotas);
+        let reason = failure.describe(self.quotas, None);
         if self.end_after(query, reached, Some(&reason), history) {
             let (tenant, last_answered) = (self.name.clone(), self.queries[&query].last_answered);
             events.extend([TenantEvent::Ended(query), TenantEvent::Failed { tenant, query, reason, last_answered }]);
@@ -234,6 +239,7 @@ impl Tenant {
         let cut = query.registered;
         query.text.iter_mut().for_each(|text| text.rules = compiled.instance.text());
         query.plan_bytes = compiled.plan_bytes;
+        query.improving = compiled.instance.template.plan.improving_relation().map(Box::from);
         self.has_other_texts |= compiled.has_other_texts;
         self.plan_bytes += compiled.plan_bytes;
         for &view in &compiled.views {

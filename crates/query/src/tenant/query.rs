@@ -38,6 +38,8 @@ pub(crate) struct Query {
     pub(super) text: Option<QueryText>,
     pub(super) answer_bytes: usize,
     pub(super) plan_bytes: usize,
+    /// The relation that may improve for ever, once it has been compiled.
+    pub(super) improving: Option<Box<str>>,
     /// The present answer, for as long as somebody is reading it.
     pub(super) answer: Weak<Changes>,
 }
