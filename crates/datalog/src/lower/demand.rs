@@ -6,7 +6,7 @@
 //!
 //! A demand may hold too much, but never too little.
 
-use cutwater_plan::{Atom, Literal, Term};
+use cutwater_plan::{Atom, Literal, Term, Variable, goals::ARGUMENTS};
 
 use super::Lowering;
 use crate::{check::Aggregate, problem::Problem};
@@ -24,7 +24,12 @@ impl Lowering<'_> {
         let is_held = body.iter().any(|it| matches!(it, Literal::Present(atom) if holds_group(atom)));
         // A range may be far longer than any relation, so a fallback does not run one for every row of its atom.
         let is_spared = aggregate.needed_where().is_some() && body.iter().any(|it| matches!(it, Literal::Range(_)));
-        if group.is_empty() || is_held && !is_spared {
+        if group.is_empty() {
+            return aggregate
+                .needed_where()
+                .filter(|_| is_spared)
+                .map_or(Ok(None), |it| self.demand_at_all(it, aggregate, context));
+        } else if is_held && !is_spared {
             return Ok(None);
         }
         // Without its recursive atoms the context may be a cross product, so then only what must be demanded is.
@@ -37,6 +42,29 @@ impl Lowering<'_> {
         }
         let context = self.approximate(context.to_vec(), &group, aggregate.span)?;
         let demand = self.add_relation("demand", &group);
+        self.emit(demand.clone(), context)?;
+        Ok(Some(demand))
+    }
+
+    /// For a fallback without a group, adds a demand that has a row while any instance needs it.
+    ///
+    /// Only a query that is kept up to date gets one. A read would scan for it, and in a program it would be a relation of no tenant.
+    fn demand_at_all(
+        &mut self,
+        unneeded: Variable,
+        aggregate: &Aggregate,
+        context: &[Literal],
+    ) -> Result<Option<Atom>, Problem> {
+        let has_parameters = self.relations[..self.declared].iter().any(|it| it.name == ARGUMENTS);
+        if !self.is_query || has_parameters {
+            return Ok(None);
+        }
+        let context = self.order(context.iter().filter(|it| !self.is_recursive(it)).cloned().collect())?;
+        if !context.bound[unneeded.0] {
+            return Ok(None);
+        }
+        let context = self.approximate(context.body, &[unneeded], aggregate.span)?;
+        let demand = self.add_relation("demand", &[]);
         self.emit(demand.clone(), context)?;
         Ok(Some(demand))
     }

@@ -22,7 +22,7 @@ impl<'t> Expander<'_, 't, '_> {
         self.terms += 2;
         let mut context = Context { is_in_coalesce: true, ..self.context };
         let first = self.within(context, |it| it.expression(first))?;
-        if has(fallback, &|it| it.selects() || enumerates(it)) {
+        if has(fallback, &|it| it.selects() || enumerates(it) || joins(it)) {
             let number = |number| Expression::number(number, first.span);
             let fault = self.fault_of(&first)?.unwrap_or(number(0));
             let otherwise = context.unneeded.map_or(number(0), |it| Expression::of(it, first.span));
@@ -85,6 +85,14 @@ impl<'t> Expander<'_, 't, '_> {
 fn enumerates(form: &syntax::Form<'_>) -> bool {
     let syntax::Form::Aggregate(aggregate) = form else { return form.generates() };
     has(&aggregate.target, &enumerates) || any_enumerates(&aggregate.body)
+}
+
+/// Whether it is an aggregate with several conditions, which may pair its rows with those of its rule.
+fn joins(form: &syntax::Form<'_>) -> bool {
+    fn has_several(formula: &Formula<'_>) -> bool {
+        matches!(formula, Formula::All(parts) | Formula::Any(parts) if parts.len() > 1 || parts.iter().any(has_several))
+    }
+    matches!(form, syntax::Form::Aggregate(aggregate) if has_several(&aggregate.body))
 }
 
 fn any_enumerates(formula: &Formula<'_>) -> bool {
