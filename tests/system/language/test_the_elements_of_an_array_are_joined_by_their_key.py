@@ -31,3 +31,21 @@ def test_the_elements_of_an_array_are_joined_by_their_key(trigger):
 
     assert status == 200, f"a join of 5,000 rows with 5,000 has failed: {answer}"
     assert sorted(answer["rows"]) == addresses
+
+
+@pytest.mark.parametrize(
+    "other",
+    ["", pytest.param(', !address(t, "retired", ip)', marks=pytest.mark.known_issue(1410, match="`work`"))],
+    ids=["alone", "beside-another-view"],
+)
+@pytest.mark.bug(1050)
+def test_so_are_those_of_many_small_documents(other):
+    rule = f""".decl placed(vm: symbol, ip: number) .output placed
+        placed(vm, ip) :- page(t, d), vm = json_text(json_each(d, "/Instances"), "/id"), address(t, vm, ip){other}."""
+    with Cluster(FILES | {"network.toml": FILES["network.toml"] + "\nquotas.default.work = 2_000_000"}) as cluster:
+        cluster.register("t", "q", rule)
+        pages = [["t", {"Instances": [{"id": vm}]}] for vm in INSTANCES[:2000]]
+        addresses = [["t", vm, n] for n, vm in enumerate(INSTANCES[:2000])]
+        status, answer = read(cluster, cluster.write("s", insert={"page": pages, "address": addresses}))
+    assert status == 200, answer
+    assert len(answer["rows"]) == 2000

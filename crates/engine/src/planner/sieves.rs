@@ -50,7 +50,7 @@ struct Walk<'a> {
     sieve: Sieve,
     /// Where the steps begin that not every row has come to, if they have.
     front: Option<usize>,
-    /// Whether the binding or both sides may have ended the join by now, and whether a row may have since then.
+    /// Whether a test of both sides has come, and whether a step of the row has come after one of the binding.
     has_mixed: bool,
     has_late_row_step: bool,
     /// The terms of the registers that depend on both.
@@ -62,16 +62,12 @@ struct Walk<'a> {
 impl<'a> Walk<'a> {
     fn new(code: &'a Code, ops: Range<usize>, setting: &'a Setting) -> Option<Walk<'a>> {
         let (at, steps) = (ops.start, &code.ops[ops.start + 1..ops.end.min(ops.start + 1 + Sieve::MOST_STEPS)]);
-        let (key, texts, own) = match code.ops[at] {
-            Op::Scan { search, pattern, .. } => {
-                let bound = code.numbers(pattern.binds).iter().skip(1).step_by(2);
-                (code.numbers(search.key).to_vec(), Vec::new(), bound.copied().collect())
-            }
-            Op::Enumerate { result, .. } => {
-                (reads(code, &code.ops[at])?, document_of(steps, result)?.to_vec(), vec![result, result + 1])
-            }
+        let texts = match code.ops[at] {
+            Op::Scan { .. } => Vec::new(),
+            Op::Enumerate { result, .. } => document_of(code, steps, result)?.to_vec(),
             _ => return None,
         };
+        let (key, own) = (reads(code, &code.ops[at])?, writes(code, &code.ops[at]));
         let of_key = key.iter().chain(&texts).map(|&it| (it, Side::Key));
         let sides = of_key.chain(own.into_iter().map(|it| (it, Side::Row))).collect();
         let sieve = Sieve { at: at as u32, key, texts, ..Sieve::default() };
@@ -128,8 +124,9 @@ impl<'a> Walk<'a> {
         let is_ahead = if side == Side::Binding { self.has_late_row_step } else { self.front.is_some() };
         let is_costly = match *op {
             Op::Enumerate { result, .. } => {
-                self.has_mixed || is_ahead && document_of(&self.steps[place..], result).is_none()
+                self.has_mixed || is_ahead && document_of(self.code, &self.steps[place..], result).is_none()
             }
+            Op::Scan { .. } => self.has_mixed || is_ahead || sides.iter().all(|&it| it == Side::Key),
             Op::Apply { functor: Functor::Builtin(builtin), .. } => self.has_mixed && builtin.parses(),
             Op::Test { test, .. } => self.has_mixed && test.has_pattern(),
             _ => false,
@@ -145,7 +142,7 @@ impl<'a> Walk<'a> {
             self.sieve.row_steps |= 1 << place;
         }
         self.sieve.binding_steps |= u64::from(side != Side::Row) << place;
-        self.sides.extend(writes(op).into_iter().flatten().flat_map(|it| [(it, side), (it + 1, side)]));
+        self.sides.extend(writes(self.code, op).into_iter().map(|it| (it, side)));
         Some(())
     }
 
@@ -219,9 +216,9 @@ impl<'a> Walk<'a> {
 }
 
 /// The registers of the parsed document and of the pointer, if these steps are given them, and take the member whose index is in a register.
-fn document_of(steps: &[Op], index: Register) -> Option<[Register; 2]> {
-    let steps = steps.iter().take_while(|op| op.is_filter() || matches!(op, Op::Enumerate { .. }));
-    let is_later = |register| steps.clone().any(|op| writes(op).contains(&Some(register)));
+fn document_of(code: &Code, steps: &[Op], index: Register) -> Option<[Register; 2]> {
+    let steps = steps.iter().take_while(|op| op.is_filter() || op.multiplies());
+    let is_later = |register| steps.clone().any(|op| writes(code, op).contains(&register));
     let document = steps.clone().find_map(|op| match *op {
         Op::Apply {
             functor: Functor::Builtin(Builtin::Member(_)) | Functor::Total(Partial::Builtin(Builtin::Member(_))),
@@ -239,7 +236,9 @@ fn reads(code: &Code, op: &Op) -> Option<Vec<Register>> {
     let words = |Operand { register, kind }| register..register + width(kind) as Register;
     let pair = |a, b| words(a).chain(words(Operand { register: b, ..a }));
     Some(match *op {
-        Op::Present(search) | Op::Absent(search) | Op::Fold { search, .. } => code.numbers(search.key).to_vec(),
+        Op::Scan { search, .. } | Op::Present(search) | Op::Absent(search) | Op::Fold { search, .. } => {
+            code.numbers(search.key).to_vec()
+        }
         Op::Compare { a, b, .. } | Op::Test { a, b, .. } => pair(a, b).collect(),
         Op::Arithmetic { a, b, .. } => [a, b].map(number).concat(),
         Op::Apply { arguments, guard, .. } => arguments
@@ -256,14 +255,18 @@ fn reads(code: &Code, op: &Op) -> Option<Vec<Register>> {
     })
 }
 
-/// The first registers of the values that such a step makes.
-fn writes(op: &Op) -> [Option<Register>; 2] {
-    match *op {
+/// Those that it writes.
+fn writes(code: &Code, op: &Op) -> Vec<Register> {
+    let values = match *op {
+        Op::Scan { pattern, .. } | Op::IntervalScan { pattern, .. } => {
+            return code.numbers(pattern.binds).iter().skip(1).step_by(2).copied().collect();
+        }
         Op::Apply { result, guard, .. } => [Some(result), guard.map(|it| it.after)],
         Op::Fold { result, .. }
         | Op::Arithmetic { result, .. }
         | Op::Select { result, .. }
         | Op::Enumerate { result, .. } => [Some(result), None],
         _ => [None; 2],
-    }
+    };
+    values.into_iter().flatten().flat_map(|first| [first, first + 1]).collect()
 }

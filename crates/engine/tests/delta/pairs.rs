@@ -154,6 +154,20 @@ fn so_does_that_of_a_read(body: &str) {
     assert!(many <= 12 * few, "{few} and {many}");
 }
 
+/// A query would record a read of the third view for each pair.
+#[test]
+fn a_third_atom_does_not_make_a_program_pair_pages_with_rows() {
+    let [few, many] = [500, 4000].map(|rows| {
+        let Both { plan, mut program, .. } = Both::new(&format!("item(t, y, s), y + 1 > x, {BY_TEXT}"));
+        for (name, rows) in [("item", addresses(rows)), ("page", pages_of::<2>(rows))] {
+            let (input, _) = plan.inputs().find(|(_, input)| input.name == name).unwrap();
+            program.step(vec![vec![(input, list(Sign::Insert, &rows))]]);
+        }
+        program.work()
+    });
+    assert!(many <= 12 * few, "{few} and {many}");
+}
+
 #[test]
 fn a_distance_that_does_not_fit_is_an_error_among_many_rows() {
     for (page, item) in [(i64::MIN, 1), (-1, i64::MAX)] {

@@ -33,7 +33,9 @@ const TEXTS_OF_PAGES: [&str; 5] = [
 ];
 const NUMBERS_OF_ITEMS: [&str; 5] = ["x", "x", "x + 1", "90 / x", "strlen(ip_text(s))"];
 const TEXTS_OF_ITEMS: [&str; 4] = ["s", "s", "lower(s)", "ip_first(s)"];
-const OTHERS: [&str; 9] = [
+const OTHERS: [&str; 11] = [
+    "item(t, y, s), y != a",
+    "item(t, a, u), u != s",
     "x != 3",
     "12 / x > 0",
     "a != x",
