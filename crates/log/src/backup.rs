@@ -126,7 +126,10 @@ impl<R: Read> Backup<R> {
             cuts.required_catalog = 0;
             cuts.archives.clear();
         }
-        append(&mut cuts, &CutEntry { begins: Begins::Epoch(self.header.id), heads, ..CutEntry::default() });
+        append(
+            &mut cuts,
+            &CutEntry { begins: Begins::Epoch(self.header.id), heads, marks_13: true, ..CutEntry::default() },
+        );
         write(Publisher::Registry, self.registry)?;
         write(Publisher::Cuts, cuts)
     }

@@ -133,7 +133,7 @@ impl Recovery<'_> {
         sources.iter().for_each(|source| source.report(&sources, self.network, &mut findings));
 
         // It keeps the time of the cut before, as no one machine's clock may advance that.
-        append(&mut cuts, &CutEntry { begins: Begins::Epoch(self.id), ..CutEntry::default() });
+        append(&mut cuts, &CutEntry { begins: Begins::Epoch(self.id), marks_13: true, ..CutEntry::default() });
         let at = (as_cuts(&cuts).epoch.expect("one has just begun"), as_cuts(&cuts).cut);
         let StateMachine::Registry(machine) = &mut registry.machine else { panic!("the registry's state") };
         let tables: Vec<RelationTable> = sources.iter().map(|source| source.table.clone()).collect();
