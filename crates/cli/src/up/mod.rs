@@ -268,7 +268,7 @@ impl Up {
         if *version > 0 || layout.hosts.len() > 1 || !known.catalog.present().is_like(network) {
             return Ok(None);
         }
-        let mut next = self.plan(network, Some(layout))?;
+        let mut next = self.plan(&network.in_place_of(known.catalog.network())?, Some(layout))?;
         Arc::make_mut(&mut next).inherit_limits(&known.catalog);
         preflight::logs_stay((layout, earlier), (&next.layout, host), data)?;
         Ok(Some(Known::new(next).of(known.stored.cluster)))

@@ -22,7 +22,7 @@ use cutwater_plan::Constant;
 use cutwater_protocol::{
     Cut, format_time, log,
     log::NodeStatus,
-    report::{Cause, Failure, Progress, SourceReport},
+    report::{Cause, Failure, Progress, Report, SourceReport},
 };
 use cutwater_runtime::NodeId;
 use cutwater_topology::{Catalog, GapScope, Network, NodeKind, Output, ProgramId, Publisher, Shard, SourceId};
@@ -182,7 +182,9 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
             let input = name_of(catalog, cause).filter(|_| failure.is_none());
             copies.iter().for_each(|copy| put_in_gap(nodes.get_mut(copy), input, lasted));
         }
-        let waiting_tenants = status.tenant_failures.get(&id).into_iter().flatten().map(describe_tenant).collect();
+        let reports = Vec::from_iter(copies.iter().filter_map(|copy| Some(&status.nodes.get(copy)?.as_ref()?.report)));
+        let waiting = status.tenant_failures.get(&id).into_iter().flatten();
+        let waiting_tenants = waiting.map(|logged| describe_tenant(logged, &reports)).collect();
         let described = describe_program(network, program, failure.map(describe_failure), &programs, &nodes, &copies);
         programs.insert(id, Program { waiting_tenants, ..described });
     }
@@ -348,9 +350,13 @@ fn describe_failure((failure, since): &(Failure, u64)) -> ProgramFailure {
     }
 }
 
-fn describe_tenant(logged @ (failure, _): &(Failure, u64)) -> WaitingTenant {
-    let tenant = failure.tenant.as_deref().unwrap_or_default().to_owned();
-    WaitingTenant { tenant, delayed_others: failure.cause == Cause::Delay, failure: describe_failure(logged) }
+/// The cut log has since when it waits. The cause is that of its latest trial that has failed, if one of the program's copies tells of any.
+fn describe_tenant((logged, since): &(Failure, u64), reports: &[&Report]) -> WaitingTenant {
+    let tenant = logged.tenant.as_deref().unwrap_or_default().to_owned();
+    let tried = reports.iter().filter_map(|report| report.trial_failures.get(&*tenant));
+    let latest = [logged].into_iter().chain(tried).max_by_key(|it| (it.epoch, it.cut)).unwrap_or(logged);
+    let failure = describe_failure(&(Failure { cut: logged.cut, ..latest.clone() }, *since));
+    WaitingTenant { tenant, delayed_others: latest.cause == Cause::Delay, failure }
 }
 
 fn describe_program(
