@@ -8,6 +8,11 @@
 
 **The fix.** Such a count gains the symbols in the group of the aggregate that it stands beside. In a stored network, an `explain` that cannot be granted has no effect, whatever the reason. `up` refuses it for a new cluster, and otherwise warns.
 
-**The cost.** Those counts are kept for more groups. A tenant that only a recursive atom grounds is not added, as that would need a domain, which may be refused. Such a rule may still lose its `explain`.
+**The cost.** Those counts are kept for more groups.
 
 **The test.** `tests/system/upgrades/test_a_negated_generator_in_an_aggregate_keeps_tenants_apart.py`, and the tests of `topology/src/explained.rs`.
+
+## A tenant that only a recursive atom grounds
+
+Such a tenant is not added to the count, as that would need a domain, which may be refused. So the rule still counted as mixing tenants. Now an aggregate's demand, its domains and its rows need no tenant, as they are [shared](../shared-rows.md).
+Whether an explanation could show others' rows is still decided by the sources that it reads. The test is `tests/system/programs/test_a_recursion_that_negates_a_generator_has_its_explain.py`.

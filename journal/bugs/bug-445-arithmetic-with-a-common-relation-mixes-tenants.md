@@ -20,7 +20,16 @@ Such a program has had only gaps for all, so no earlier gap can widen.
 
 **The cost.** Such a program now has turns and permits, like any other that keeps tenants apart. A network is analysed up to twice.
 
-**What is left.** A program that has some columns without this gains no more by it, and `check` still has its note there.
-
 **The tests.** Three cases of `tests/system/programs/test_rules_that_keep_tenants_apart.py`, and `tests/system/upgrades/test_a_product_comes_to_keep_tenants_apart.py`.
 That upgrades a stopped and a killed cluster of 0.6.0 in which a publisher of either kind has a tenant's gap. All were seen to fail with 350a23fa.
+
+## A program that has some columns already
+
+**How it showed.** Beside a rule that copied another program's output, the product still failed the program for all.
+
+**The fix.** A third pass offers every program the columns that its readers want, and one that cannot have them keeps those that it has. That widens a program's earlier gaps, so a definition records whether it was made with that pass.
+One that was stored before format 13 was not. Its programs gain their columns with the next revision, as new versions, which have no earlier gaps. A first attempt missed that a single host follows its network file, and the tenant of the upgrade test then waited for a view that it had been served.
+
+**The cost.** That first revision rebuilds the programs that gain a column. A network is analysed up to three times.
+
+**The tests.** `tests/system/programs/test_an_overflow_in_a_product_stops_only_its_tenant.py`, and `tests/system/upgrades/test_a_stored_program_gains_tenant_columns_by_a_revision.py`.

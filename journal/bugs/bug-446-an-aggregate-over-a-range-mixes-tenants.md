@@ -9,9 +9,8 @@
 **A fix that was undone.** Once the tenants' columns were known, such a program was planned again, with the tenant in the aggregate's group. That multiplies its rows by the number of tenants. In an independent test, a program of 22 MB exceeded its `memory` after the upgrade.
 To add every symbol of the head instead would have any program compute a rank once for each name, where once for each score is enough.
 
-**A part is fixed.** Since [bug 445](bug-445-arithmetic-with-a-common-relation-mixes-tenants.md) a demand may drop the tenant, with no change of the plan. So a failure in the program's other rules stops only its tenant.
-A runaway within the braces is still nobody's, as tenants share those rows.
+**The fix.** The rows stay shared. A demand may drop the tenant, as in [bug 445](bug-445-arithmetic-with-a-common-relation-mixes-tenants.md), and their work and memory are charged to [the tenants that demand them](../shared-rows.md). `check` has no note on such a rule.
 
-**To try.** Keep them shared, and have the sampler and the blame for memory look up a tenant that demands the group. That has not been built.
+**The cost.** A demand whose groups are computed, as in `x = y + 1`, has a row for each tenant and group.
 
-**The test.** `tests/system/programs/test_rules_that_keep_tenants_apart.py` is expected to fail.
+**The tests.** `tests/system/programs/test_rules_that_keep_tenants_apart.py`, and `engine/tests/delta/blame.rs`.

@@ -16,8 +16,21 @@ Such a turn has twice the usual work. A gap at a served cut would void cursors, 
 
 **The cost.** A program that keeps tenants apart waits for the permits of its heavy cuts, even if no view gains by its turns.
 
-**What is left.** A runaway that was written under 0.6.0, and is first met after the upgrade, has no turn. Nor has one that a load meets first, as [before](bug-334-bystanders-are-stopped.md).
+**What is left.** A runaway that was written under 0.6.0, and is first met after the upgrade, has no turn. Nor has one in the first cut of an epoch that began before format 13. Either may have been served, and nothing records that it was not.
 
 **A lead.** Before the fix of bug 448, the cramped seed 21 with `--tenants` spent over 25 minutes in one evaluation, and was stopped. A worker that was far behind had just taken a tenant back. It may have been a load without turns, which the simulation cannot interrupt. That was not established, and the seed has since shifted.
 
 **The tests.** `tests/system/programs/test_a_runaway_that_every_copy_replays_has_a_turn.py` was seen to fail with 350a23fa, with one copy and with two. Its last test upgrades a cluster in which 0.6.0 has served a long cut.
+
+## In a load
+
+**How it showed.** After a restore, or at the end of a failure for all, one tenant's runaway kept the others waiting for up to 64 times the limit of work, and `status` named nobody.
+
+**The cause.** A load had no turns, as it has all of each tenant's rows, and as another copy may have finished its cut by a small step.
+
+**The fix** is in `program/src/load_turns.rs`. Every copy loads at the first cut of an epoch, and at the end of a gap for all, so there a permit says as much as for a step. The first cut of an epoch is the floor, and now needs a permit all the same.
+The turn is twice the usual work, and two units for each byte of the load. It is multiplied by one more than the tenants that the cut has set aside, so that many large tenants do not cost a load each. The trials of a failed program have that turn too.
+
+**The cost.** A lawful tenant beyond that turn is evaluated two or three times after a restore, and the others load once more. A heavy first cut waits for its permit.
+
+**The tests.** `tests/system/programs/test_a_runaway_in_a_load_stops_only_its_tenant.py`, and `the_first_cut_of_an_epoch_needs_a_permit_unless_it_began_before_format_13` in `sequencer`.

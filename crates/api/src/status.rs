@@ -375,6 +375,7 @@ pub struct WaitingTenant {
     /// Its name.
     pub tenant: String,
     /// Whether it only kept the others waiting for too long. It comes back by itself if its rows fit the program's limits.
+    /// Once they prove not to, this is false, and the other members say why.
     pub delayed_others: bool,
     /// Since when, and why.
     #[serde(flatten)]

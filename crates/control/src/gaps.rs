@@ -21,7 +21,7 @@
 //!
 //! A delay has no margin, as it is a matter of time. But no copy finishes a *heavy* cut before the log has its *permit*. So a silent copy
 //! that has none has not served the cut of a delay, nor that of a runaway which has added the whole memory in one step.
-//! A copy that loads or replays does not stop for a delay. So one that has not stopped after a while counts as silent.
+//! A copy that loads or replays may not stop for a delay. So one that has not stopped after a while counts as silent.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -402,6 +402,7 @@ fn notice(program: ProgramId, epoch: Epoch, cuts: &Cuts, catalog: &Catalog) -> G
         attempts: elsewhere.map(|tenant| (tenant.clone(), Attempt::default())).chain(own).collect(),
         delay: None,
         permits: workers.filter_map(|worker| Some((worker, cuts.permit(program, worker)?))).collect(),
+        permits_from: cuts.permits_from(),
         lineage: cuts.lineage.clone(),
     }
 }

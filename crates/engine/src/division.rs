@@ -83,7 +83,10 @@ impl<'a> Division<'a> {
             .map(|(id, _)| (id, range(id)))
             .collect();
         let weight = if *needed == everywhere { 1 } else { partition.of };
-        let holders = self.keys.iter().map(|key| if key.is_empty() { partition.of / weight } else { 1 }).collect();
+        // A list of deadlines has no key, and yet each worker has its own.
+        let all = (0..self.keys.len()).map(RelationId);
+        let own = self.downstream(all.clone().filter(|&id| self.is_divided(id)));
+        let holders = all.map(|id| if own.contains(&id) { 1 } else { partition.of / weight }).collect();
         Share { plan: shorten_chains(&plan), inputs, holders, weight }
     }
 

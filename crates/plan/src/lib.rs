@@ -14,6 +14,7 @@ pub mod profile;
 mod query_id;
 mod ranked;
 mod rule_error;
+pub mod shared;
 pub mod tenancy;
 pub mod value;
 

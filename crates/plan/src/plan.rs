@@ -137,9 +137,14 @@ impl Relation {
         self.name.contains("#demand")
     }
 
-    /// Whether it is a *prefilter*: one of those three. It only spares work, and other rules repeat its conditions.
+    /// Whether planning has added it, to hold at least the values of a recursive relation's column, for a demand.
+    pub fn is_domain(&self) -> bool {
+        self.name.contains("#domain")
+    }
+
+    /// Whether it is a *prefilter*: one of those four. It only spares work, and other rules repeat its conditions.
     pub fn is_prefilter(&self) -> bool {
-        self.is_suspicion() || self.is_of_long_ranges() || self.is_demand()
+        self.is_suspicion() || self.is_of_long_ranges() || self.is_demand() || self.is_domain()
     }
 }
 

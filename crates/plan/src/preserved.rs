@@ -34,6 +34,8 @@ pub enum Prefilters {
     Preserve,
     /// They may drop any column. To leave a part out of one evaluation still changes no other part's outputs.
     MayDrop,
+    /// The same, but for the rules of [domains](crate::plan::Relation::is_domain).
+    MayDropButDomains,
 }
 
 /// Which rules read and derive each relation of a plan.
@@ -152,7 +154,12 @@ impl<'a> Analysis<'a> {
     }
 
     fn may_drop(&self, rule: &Rule) -> bool {
-        self.prefilters == Prefilters::MayDrop && self.plan.relations[rule.head.relation.0].is_prefilter()
+        let head = &self.plan.relations[rule.head.relation.0];
+        match self.prefilters {
+            Prefilters::Preserve => false,
+            Prefilters::MayDrop => head.is_prefilter(),
+            Prefilters::MayDropButDomains => head.is_prefilter() && !head.is_domain(),
+        }
     }
 
     fn drops(&self, rule: &'a Rule, atom: &Atom, column: usize) -> Option<Unpreserved<'a>> {

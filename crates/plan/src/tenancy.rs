@@ -72,6 +72,7 @@ pub fn tenant_columns(
 }
 
 /// Of the rules that count, the first that may make many rows of no tenant: one that joins, enumerates or recurses over what follows from the inputs.
+/// The groups of an aggregate do not count, as they are those that some rule demands. Where a tenant's row does, that tenant answers for [them](crate::shared).
 pub fn first_without_tenant<'a>(
     plan: &'a Plan,
     columns: &Preserved,
@@ -79,7 +80,13 @@ pub fn first_without_tenant<'a>(
 ) -> Option<Mixing<'a>> {
     let mut varies =
         Vec::from_iter(plan.relations.iter().map(|relation| relation.input && relation.name != clock::NAME));
+    let mut is_demanded = Vec::from_iter(plan.relations.iter().map(|it| it.is_demand() || it.is_domain()));
     plan.strata.iter().find_map(|stratum| {
+        for Rule { head, body, .. } in &stratum.rules {
+            let name = &plan.relations[head.relation.0].name;
+            is_demanded[head.relation.0] |= declared_name(name) != name
+                && body.iter().any(|it| matches!(it, Literal::Present(atom) if is_demanded[atom.relation.0]));
+        }
         let mut atoms = stratum.rules.iter().flat_map(|rule| &rule.body).filter_map(Literal::atom);
         atoms.any(|atom| varies[atom.relation.0]).then_some(())?;
         stratum.relations.iter().for_each(|it| varies[it.0] = !clock::is_of_deadlines(&plan.relations[it.0].name));
@@ -91,6 +98,7 @@ pub fn first_without_tenant<'a>(
             (factors > 1 || recurses)
                 && counts(rule)
                 && varies[head.0]
+                && !is_demanded[head.0]
                 && !columns.contains_key(&head)
                 && !plan.only_signals_errors(head)
                 && !plan.relations[head.0].is_of_long_ranges()

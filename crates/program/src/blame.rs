@@ -28,7 +28,7 @@ pub(crate) struct Rounds {
 }
 
 impl ProgramNode {
-    fn rounds_at(&self, cut: Cut) -> usize {
+    pub(crate) fn rounds_at(&self, cut: Cut) -> usize {
         if self.rounds.cut != cut {
             return 0;
         }

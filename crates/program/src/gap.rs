@@ -22,7 +22,7 @@
 //! A cut that took too much work may only be long. So each trial that runs out of work gives the next more, and that is made
 //! whether the inputs have changed or not: whatever has an end gets there. A trial of unchanged inputs gives way to any change.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use cutwater_engine::{Cause, Exhausted, Patience};
 use cutwater_protocol::{
@@ -36,7 +36,7 @@ use crate::{
     Pending, ProgramNode, Setup,
     blame::{MOST_OPEN, MOST_ROUNDS},
     filter::Filter,
-    limits::Standing,
+    limits::{Limits, Standing},
     tenants::Absences,
     trial::{Outcome, Trial},
 };
@@ -102,8 +102,8 @@ pub(crate) struct OwnGaps {
 struct FirstNotice {
     epoch: Epoch,
     cut: Cut,
-    /// They have served no heavy cut after this one.
-    last_permitted: Cut,
+    /// They have served no heavy cut from this one on.
+    first_unpermitted: Cut,
 }
 
 impl OwnGaps {
@@ -112,8 +112,8 @@ impl OwnGaps {
         let is_late = self.notice.as_ref().is_some_and(|known| (notice.epoch, notice.cut) < (known.epoch, known.cut));
         if !(is_late && self.link.is_some()) {
             if self.first_cut(notice.epoch).is_none_or(|first| notice.cut < first) {
-                let last_permitted = notice.permits.get(&worker).copied().unwrap_or(notice.floor);
-                self.first = Some(FirstNotice { epoch: notice.epoch, cut: notice.cut, last_permitted });
+                let first_unpermitted = notice.permits.get(&worker).map_or(notice.permits_from, |last| last.next());
+                self.first = Some(FirstNotice { epoch: notice.epoch, cut: notice.cut, first_unpermitted });
             }
             self.awaited = notice.delay.as_ref().map(|it| (it.epoch, it.cut)).or(self.awaited);
             (self.notice, self.link) = (Some(notice), Some(link));
@@ -146,9 +146,9 @@ impl OwnGaps {
         self.first.filter(|first| first.epoch == epoch).map(|first| first.cut)
     }
 
-    /// The last cut that anything which ran before then can have published if it is heavy.
-    pub(crate) fn last_permitted(&self, epoch: Epoch) -> Option<Cut> {
-        self.first.filter(|first| first.epoch == epoch).map(|first| first.last_permitted)
+    /// The first cut that nothing which ran before then can have published if it is heavy.
+    pub(crate) fn first_unpermitted(&self, epoch: Epoch) -> Option<Cut> {
+        self.first.filter(|first| first.epoch == epoch).map(|first| first.first_unpermitted)
     }
 
     /// The cut up to which gaps have been forgotten.
@@ -257,12 +257,7 @@ impl ProgramNode {
             self.cut = Some(cut);
         }
         let memory = self.setup.program.memory;
-        let cause = match cause {
-            Cause::Memory { bytes } => report::Cause::Memory { bytes },
-            Cause::Work => report::Cause::Work,
-            Cause::Delay => report::Cause::Delay,
-            Cause::Error { message } => report::Cause::Error { message },
-        };
+        let cause = reported(cause);
         let failure =
             Failure { epoch, cut: if is_finished { cut.next() } else { cut }, relation, cause, memory, tenant, others };
         self.drop_evaluator(io);
@@ -484,6 +479,15 @@ impl ProgramNode {
     }
 }
 
+pub(crate) fn reported(cause: Cause) -> report::Cause {
+    match cause {
+        Cause::Memory { bytes } => report::Cause::Memory { bytes },
+        Cause::Work => report::Cause::Work,
+        Cause::Delay => report::Cause::Delay,
+        Cause::Error { message } => report::Cause::Error { message },
+    }
+}
+
 impl Trials {
     /// Goes on with the running trial, or starts one at the `latest` cut if there is a reason.
     fn poll(
@@ -511,6 +515,10 @@ impl Trials {
             trial.runner.patience().end();
         }
         let trial = self.running.as_mut().expect("one has been started");
+        // A trial that ends for a tenant's turn must be followed by one without that tenant.
+        let may_blame = self.rounds < MOST_ROUNDS && absent.len() + self.blamed.len() < MOST_OPEN;
+        let turn = setup.load_turn(trial.runner.load_bytes(), self.rounds).filter(|_| may_blame);
+        trial.runner.limit(Limits { turn: turn.map(Arc::new), ..setup.limits(Standing::New) });
         let outcome = trial.poll(io, setup)?;
         let blamed = trial.runner.exhausted().map(|(_, it)| &it.tenants - &self.blamed).unwrap_or_default();
         let has_room = self.rounds < MOST_ROUNDS && absent.len() + self.blamed.len() + blamed.len() <= MOST_OPEN;

@@ -13,7 +13,7 @@
 //! A copy may be several workers. Each is a node like this, with its own [`Share`] of the program, and knows nothing of the others.
 //!
 //! [`gap`] has what a copy does when it outgrows its [`limits`] of memory or work, or an input has, [`tenants`] how that can stop one tenant alone,
-//! [`blame`] which, [`returns`] how that tenant comes back, and [`span`] where a version begins and ends.
+//! [`blame`] which, [`load_turns`] when in a load, [`returns`] how that tenant comes back, and [`span`] where a version begins and ends.
 
 mod blame;
 mod evaluation;
@@ -21,6 +21,7 @@ mod filter;
 mod gap;
 mod images;
 mod limits;
+mod load_turns;
 mod permits;
 mod returns;
 mod runner;
@@ -633,6 +634,7 @@ impl ProgramNode {
             evaluable: self.state.evaluable(),
             evaluable_tenants: self.tenant_trials.evaluable(),
             failed_trials: self.tenant_trials.failed().take_while(|_| self.span.is_staged).collect(),
+            trial_failures: self.tenant_trials.failures(),
             is_failure_final: matches!(self.state, State::Failed { is_final: true, .. }),
             is_failure_heavy: matches!(self.state, State::Failed { is_heavy: true, .. }),
             process_memory: self.setup.is_ulimited.then_some(self.setup.program.memory),

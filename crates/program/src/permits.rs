@@ -22,19 +22,26 @@ impl ProgramNode {
             || cost.growth > self.setup.limits(Standing::New).memory / HEAVY_SHARE
             || self.return_load() == Some(cut);
         let permit = || self.own_gaps.notice()?.permits.get(&self.setup.kind.partition().index).copied();
-        (is_heavy && cut > self.floor() && Some(cut) > permit() && !self.is_kept(cut)).then_some((epoch, cut))
+        let is_floor_permitted = self.own_gaps.of(epoch).is_none_or(|it| it.epoch != epoch || cut < it.permits_from);
+        let needs_one = cut > self.floor() || cut == self.floor() && !is_floor_permitted;
+        (is_heavy && needs_one && Some(cut) > permit() && !self.is_kept(cut)).then_some((epoch, cut))
     }
 
-    /// The last cut that an earlier evaluation may have published, however long a tenant has taken in it.
-    pub(crate) fn permitted_through(&self) -> Option<Cut> {
+    /// The first cut that no earlier evaluation has published, if a tenant takes a whole turn in it.
+    fn first_unpermitted(&self) -> Option<Cut> {
         let epoch = self.inlet.epoch().filter(|_| self.setup.turn.is_some() && !self.span.is_staged)?;
-        let published = self.published.filter(|&(of, _)| of == epoch).map_or(Cut(0), |(_, cut)| cut);
-        Some(self.own_gaps.last_permitted(epoch)?.max(published))
+        let unpublished = self.published.filter(|&(of, _)| of == epoch).map_or(Cut(0), |(_, cut)| cut.next());
+        Some(self.own_gaps.first_unpermitted(epoch)?.max(unpublished))
     }
 
-    /// Whether nobody has served the cut after this one, if a tenant takes a whole turn in it.
-    pub(crate) fn is_unpermitted_after(&self, written: Cut) -> bool {
-        self.permitted_through().is_some_and(|last| written >= last) && self.is_heavy(written.next(), &Cause::Delay)
+    /// The last cut before that.
+    pub(crate) fn permitted_through(&self) -> Option<Cut> {
+        self.first_unpermitted().map(Cut::previous)
+    }
+
+    /// Whether nobody has served a cut, if a tenant takes a whole turn in it.
+    pub(crate) fn is_unpermitted(&self, cut: Cut) -> bool {
+        self.first_unpermitted().is_some_and(|first| cut >= first) && self.is_heavy(cut, &Cause::Delay)
     }
 
     /// Whether a failure shows that every copy needs a permit for its cut. That of a load says nothing of another copy's step.

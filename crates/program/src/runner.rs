@@ -45,6 +45,8 @@ pub(crate) struct Runner {
     worker: Option<Job<Returned>>,
     input: Vec<Arrival>,
     input_bytes: usize,
+    /// All that it has been given while loading.
+    load_bytes: u64,
     /// How many cuts the evaluator has been given, and has not finished the results of.
     unfinished: usize,
     /// How many cuts are in `input`.
@@ -82,6 +84,7 @@ impl Runner {
             worker: None,
             input: Vec::new(),
             input_bytes: 0,
+            load_bytes: 0,
             unfinished: 0,
             queued: 0,
             cuts: VecDeque::new(),
@@ -217,7 +220,7 @@ impl Runner {
     }
 
     pub(crate) fn push(&mut self, arrival: Arrival) {
-        self.input_bytes += match &arrival {
+        let bytes = match &arrival {
             Arrival::Rows(_, changes) => changes.weight(),
             Arrival::Withdrawn => 0,
             Arrival::Cut(Delta { cut, changes }) => {
@@ -227,7 +230,13 @@ impl Runner {
                     + changes.iter().map(|(_, changes)| changes.weight()).sum::<usize>()
             }
         };
+        self.input_bytes += bytes;
+        self.load_bytes += if self.is_loading { bytes as u64 } else { 0 };
         self.input.push(arrival);
+    }
+
+    pub(crate) fn load_bytes(&self) -> u64 {
+        self.load_bytes
     }
 
     /// Does some of its work, and says when to call it again if nothing else happens.

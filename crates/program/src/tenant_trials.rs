@@ -4,10 +4,10 @@
 //! neither its own correction nor another tenant. So there are two at most: every trial begins as the *short* one, and once its time is up
 //! becomes the *long* one, or is given up if there is one already.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem::discriminant, sync::Arc, time::Duration};
 
 use cutwater_plan::profile::Profile;
-use cutwater_protocol::{Cut, Epoch, GapNotice};
+use cutwater_protocol::{Cut, Epoch, GapNotice, report::Failure};
 use cutwater_runtime::{Fatal, Instant, Io, Link};
 use cutwater_stream::Inlet;
 
@@ -64,6 +64,8 @@ struct Waiting {
     /// The cut of that, and whether it has failed.
     tried: Option<(Epoch, Cut)>,
     has_failed: bool,
+    /// Why the latest of its trials that have come to an end has failed.
+    failure: Option<Failure>,
     succeeded: Option<(Epoch, Cut, u64)>,
 }
 
@@ -93,6 +95,12 @@ impl TenantTrials {
     pub(crate) fn failed(&self) -> impl Iterator<Item = (Arc<str>, (Epoch, Cut))> {
         let failed = self.waiting.iter().filter(|(_, it)| it.is_undecided() && it.has_failed && !it.has_changed);
         failed.filter_map(|(tenant, it)| Some((tenant.clone(), it.tried?)))
+    }
+
+    /// Likewise why they wait.
+    pub(crate) fn failures(&self) -> BTreeMap<Arc<str>, Failure> {
+        let undecided = self.waiting.iter().filter(|(_, it)| it.is_undecided());
+        undecided.filter_map(|(tenant, it)| Some((tenant.clone(), it.failure.clone()?))).collect()
     }
 
     pub(crate) fn is_running(&self) -> bool {
@@ -126,7 +134,9 @@ impl TenantTrials {
                 Outcome::Pending(next) => deadline = deadline.min(next),
                 outcome => {
                     tracing::debug!(tenant = &**tenant, ?outcome, "a trial ends");
-                    self.waiting.get_mut(tenant).expect("it waits").conclude(now, trial, outcome);
+                    let waiting = self.waiting.get_mut(tenant).expect("it waits");
+                    waiting.note_failure(tenant, trial.failure(setup));
+                    waiting.conclude(now, trial, outcome);
                     self.next_long = if is_long { now + (now - trial.began) } else { self.next_long };
                     (*running, deadline) = (None, Instant::START);
                 }
@@ -214,6 +224,16 @@ impl TenantTrials {
 impl Waiting {
     fn is_undecided(&self) -> bool {
         self.is_open && self.succeeded.is_none()
+    }
+
+    fn note_failure(&mut self, tenant: &str, failure: Option<Failure>) {
+        let Some(failure) = failure.filter(|new| self.failure.as_ref().is_none_or(|old| old.cut <= new.cut)) else {
+            return;
+        };
+        if self.failure.as_ref().is_none_or(|old| discriminant(&old.cause) != discriminant(&failure.cause)) {
+            tracing::warn!(tenant, relation = failure.relation, cause = ?failure.cause, "fails by itself, and waits on");
+        }
+        self.failure = Some(failure);
     }
 
     fn conclude(&mut self, now: Instant, trial: &Trial, outcome: Outcome) {

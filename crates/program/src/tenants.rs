@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// A turn has so many times its work in a replay. That widens the margin of the permits, as the cut may have been served without one.
-const REPLAY_TURNS: u64 = 2;
+pub(crate) const REPLAY_TURNS: u64 = 2;
 
 /// Who is absent from the cuts that one evaluator has been given.
 #[derive(Default)]
@@ -173,9 +173,13 @@ impl ProgramNode {
     /// How much of its next step one tenant may take. It is more at the cut of its return.
     pub(crate) fn turn(&self, standing: Standing) -> Option<Arc<Turn>> {
         let (usual, attempts) = (self.setup.turn.as_ref()?, &self.own_gaps.notice()?.attempts);
+        let has_room = attempts.is_empty() || self.unwritten_from().is_none_or(|cut| self.may_leave_out(cut, 1));
+        if self.cut.is_none() && self.return_load().is_none() && !self.span.is_staged {
+            return self.load_turn(standing).filter(|_| has_room);
+        }
         let written = self.cut.or(self.return_load().map(Cut::previous));
         let is_new = standing == Standing::New || self.turns_after.is_some_and(|after| written >= Some(after));
-        let is_unpermitted = !is_new && written.is_some_and(|written| self.is_unpermitted_after(written));
+        let is_unpermitted = !is_new && written.is_some_and(|written| self.is_unpermitted(written.next()));
         let work = usual.work.saturating_mul(if is_unpermitted { REPLAY_TURNS } else { 1 });
         let longer = |tenant: &Arc<str>| (tenant.clone(), work.saturating_add(self.extra_work(tenant)));
         let turn = |work_of, work| Some(Arc::new(Turn { time: usual.time, work_of, work }));
@@ -184,16 +188,15 @@ impl ProgramNode {
         if standing == Standing::Finished || !is_new && !is_unpermitted {
             return turn(returning?, u64::MAX);
         }
-        if !attempts.is_empty() && self.unwritten_from().is_some_and(|cut| !self.may_leave_out(cut, 1)) {
+        if !has_room {
             return None;
         }
         // Nobody waits for a staged version. But a tenant that fails elsewhere must not keep a revision out.
         if self.span.is_staged {
             return turn(attempts.keys().map(longer).collect(), u64::MAX);
         }
-        // A load has all the rows of every tenant, and only a trial tells how much work those may take.
+        // In the load for a return, the others' rows have been evaluated before.
         if self.cut.is_none() {
-            self.return_load()?;
             let tried = self.absent_from_stream().into_iter().filter(|tenant| attempts.contains_key(tenant));
             return turn(tried.map(|tenant| longer(&tenant)).collect(), u64::MAX);
         }

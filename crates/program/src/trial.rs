@@ -1,10 +1,10 @@
 //! A trial: an evaluation of one cut from scratch, which publishes nothing, and shows whether a gap can end.
 
-use cutwater_protocol::{Cut, Epoch, Marks, Tenants};
+use cutwater_protocol::{Cut, Epoch, Marks, Tenants, report::Failure};
 use cutwater_runtime::{Fatal, Instant, Io, Link};
 use cutwater_stream::Inlet;
 
-use crate::{Setup, evaluation::Output, filter::Filter, staging::Staging};
+use crate::{Setup, evaluation::Output, filter::Filter, gap::reported, staging::Staging};
 
 pub(crate) struct Trial {
     /// Until it has released its snapshot.
@@ -47,6 +47,14 @@ impl Trial {
     /// Its inlet, if a link is one of that's.
     pub(crate) fn inlet_of(&mut self, link: Link) -> Option<&mut Inlet> {
         self.inlet.as_mut().filter(|inlet| inlet.owns(link))
+    }
+
+    /// Why it has failed, if it has.
+    pub(crate) fn failure(&self, setup: &Setup) -> Option<Failure> {
+        let (cut, exhausted) = self.runner.exhausted()?;
+        let (relation, cause) = (exhausted.relation.clone(), reported(exhausted.cause.clone()));
+        let memory = setup.program.memory;
+        Some(Failure { epoch: self.epoch, cut, relation, cause, memory, tenant: None, others: Tenants::new() })
     }
 
     pub(crate) fn give_up(self, io: &mut dyn Io) {

@@ -55,8 +55,10 @@ pub struct GapNotice {
     pub attempts: BTreeMap<Arc<str>, Attempt>,
     /// Where another copy has stopped for one tenant, if that is news.
     pub delay: Option<Failure>,
-    /// For each worker, by its index, the last heavy cut that it is permitted to finish, if that is above the floor.
+    /// For each worker, by its index, the last heavy cut that it is permitted to finish, if that needs a permit.
     pub permits: BTreeMap<u32, Cut>,
+    /// The first cut that does.
+    pub permits_from: Cut,
     /// The branches of the cuts, for a version that has been replaced and follows no input any more.
     pub lineage: Lineage,
 }

@@ -37,6 +37,8 @@ pub struct Report {
     pub evaluable_tenants: BTreeMap<Arc<str>, (Epoch, Cut, u64)>,
     /// In a staged version, the tenants whose rows have not changed since their trials failed, each with the cut that was tried.
     pub failed_trials: BTreeMap<Arc<str>, (Epoch, Cut)>,
+    /// Why the latest trial of each tenant that waits has failed. That may have another cause than its gap began with.
+    pub trial_failures: BTreeMap<Arc<str>, Failure>,
     /// Which incarnation of its node it is, which the reporter fills in.
     pub incarnation: Incarnation,
     /// The version of its catalog, which the reporter fills in.

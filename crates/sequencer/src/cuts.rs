@@ -43,7 +43,7 @@ pub struct CutEntry {
     /// Says that it is of format 11 or later, which its encoding does not show. It is set until a cut has said so.
     #[serde(default)]
     pub marks_11: bool,
-    /// The same for format 13.
+    /// The same for format 13. The first cut of an epoch says so only of that epoch.
     #[serde(default)]
     pub marks_13: bool,
     /// The leader's [stopwatch](crate::stopwatch). A cluster's first cut has none, nor has any before format 13.
@@ -156,7 +156,7 @@ pub struct Cuts {
     /// The programs that have gaps of single tenants.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub failed_tenants: BTreeMap<ProgramId, BTreeMap<Arc<str>, ProgramGaps>>,
-    /// The latest [permit](Begins::Permit) of each program's workers, while that is above the floor.
+    /// The latest [permit](Begins::Permit) of each program's workers, while its cut [needs one](Cuts::permits_from).
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub permits: BTreeMap<ProgramId, BTreeMap<u32, Cut>>,
     /// The first cut whose entry [said](CutEntry::marks_11) that it is of format 11 or later.
@@ -183,6 +183,9 @@ pub struct Cuts {
     /// The `time` that goes with each of `heard`, unless that is from before format 13, and so is one itself.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub heard_time: BTreeMap<usize, u64>,
+    /// Whether its epoch has begun in format 13 or later.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub epoch_in_13: bool,
 }
 
 fn is_zero(number: &u64) -> bool {
@@ -269,15 +272,20 @@ impl Cuts {
         self.entry = end;
         self.last_earlier = entry.is_earlier.then_some(self.cut).or(self.last_earlier);
         self.first_in_11 = self.first_in_11.or(entry.marks_11.then_some(self.cut));
-        self.first_in_13 = self.first_in_13.or(entry.marks_13.then_some(self.cut));
+        if begins_epoch {
+            self.epoch_in_13 = entry.marks_13 || self.first_in_13.is_some();
+        } else {
+            self.first_in_13 = self.first_in_13.or(entry.marks_13.then_some(self.cut));
+        }
         self.floor = self.floor.max(entry.floor);
         self.failed.retain(|_, failed| failed.forget_through(self.floor));
         self.failed_tenants.retain(|_, tenants| {
             tenants.retain(|_, failed| failed.forget_through(self.floor));
             !tenants.is_empty()
         });
+        let permits_from = self.permits_from();
         self.permits.retain(|_, workers| {
-            workers.retain(|_, cut| *cut > self.floor);
+            workers.retain(|_, cut| *cut >= permits_from);
             !workers.is_empty()
         });
         self.lagging = entry.lagging;
@@ -397,13 +405,19 @@ impl Cuts {
 
     /// Whether a program's worker may have finished a cut, however long a tenant has taken in it.
     pub fn is_permitted(&self, program: ProgramId, worker: u32, cut: Cut) -> bool {
-        cut <= self.floor || self.permit(program, worker) >= Some(cut)
+        cut < self.permits_from() || self.permit(program, worker) >= Some(cut)
     }
 
-    /// The last such cut, if that is above the floor. Those before format 11 were finished without permits.
+    /// The first cut that needs a permit. The floor has been reached by some copy of each program, unless it is the first cut of its epoch,
+    /// which has no branch. Before format 13 that one was finished without a permit too.
+    pub fn permits_from(&self) -> Cut {
+        if self.epoch_in_13 && self.lineage.branch_at(self.floor).is_none() { self.floor } else { self.floor.next() }
+    }
+
+    /// The last such cut, if it needs one. Those before format 11 were finished without permits.
     pub fn permit(&self, program: ProgramId, worker: u32) -> Option<Cut> {
         let logged = self.permits.get(&program).and_then(|workers| workers.get(&worker)).copied();
-        logged.max(self.last_before_11()).filter(|&cut| cut > self.floor)
+        logged.max(self.last_before_11().filter(|&cut| cut > self.floor))
     }
 
     /// A program's own gaps for all.
@@ -520,6 +534,24 @@ mod tests {
         assert!(is_stale_after(&[(Begins::Branch(BranchId(1)), 2000, 10)]));
         assert!(is_stale_after(&[(Begins::Branch(BranchId(1)), 10, 10), (Begins::Nothing, HOUR, 20)]));
         assert!(!is_stale_after(&[(Begins::Branch(BranchId(1)), HOUR, 10), (Begins::Nothing, 20, 20)]));
+    }
+
+    #[test]
+    fn the_first_cut_of_an_epoch_needs_a_permit_unless_it_began_before_format_13() {
+        let program = ProgramId(0);
+        for is_in_13 in [false, true] {
+            let mut cuts = Cuts::default();
+            let mut apply = |begins, marks_13, floor| {
+                let entry = CutEntry { begins, marks_11: true, marks_13, floor: Cut(floor), ..CutEntry::default() };
+                cuts.apply(entry, EntryId::default(), &mut Effects::default());
+                [1, 2].map(|cut| cuts.is_permitted(program, 0, Cut(cut)))
+            };
+            apply(Begins::Epoch(7), false, 0);
+            apply(Begins::Epoch(8), is_in_13, 0);
+            assert_eq!(apply(Begins::Branch(BranchId(1)), true, 1), [!is_in_13, false]);
+            assert_eq!(apply(Begins::Permit(program, 0, Cut(1)), false, 1), [true, false]);
+            assert_eq!(apply(Begins::Nothing, false, 2), [true, true]);
+        }
     }
 
     #[test]

@@ -29,6 +29,9 @@ pub struct Definition {
     text: String,
     /// By the path that the network file gives: the text, or why it could not be read.
     files: BTreeMap<String, Result<Arc<str>, String>>,
+    /// It has not if it was stored before format 13. See [`crate::tenancy`].
+    #[serde(default)]
+    pub(crate) has_all_tenant_columns: bool,
     #[serde(skip)]
     digest: CachedDigest,
 }
@@ -82,6 +85,7 @@ impl Definition {
             name: "network.toml".to_owned(),
             text: network.to_owned(),
             files: files.into_iter().map(|(path, text)| (path.to_owned(), Ok(text.into()))).collect(),
+            has_all_tenant_columns: true,
             digest: CachedDigest::default(),
         }
     }
@@ -101,6 +105,7 @@ impl Definition {
             name: path.file_name().unwrap_or_default().display().to_string(),
             text: file.text,
             files,
+            has_all_tenant_columns: true,
             digest: CachedDigest::default(),
         })
     }
@@ -233,6 +238,16 @@ impl Network {
     /// Reads and checks a network file, which may be one that a cluster has had since an earlier version.
     pub fn load(path: &Path) -> Result<Network, LoadError> {
         Ok(Network::check(&Definition::read(path)?)?)
+    }
+
+    /// The same network, if it is to go on with the programs of a `stored` one, which keep their tenants' columns.
+    pub fn in_place_of(&self, stored: &Network) -> Result<Network, Diagnostics> {
+        let has_all_tenant_columns = stored.definition.has_all_tenant_columns;
+        if has_all_tenant_columns == self.definition.has_all_tenant_columns {
+            return Ok(self.clone());
+        }
+        let definition = Definition { has_all_tenant_columns, ..Definition::clone(&self.definition) };
+        Ok(Network { limits: self.limits, ..Network::check(&definition)? })
     }
 
     /// Checks a definition that is new, and so has to be [admitted](Definition::admit) too.

@@ -214,7 +214,7 @@ mod tests {
             ("o(t, x) :- i(t, x), !c(x).", "views.w = { from = 's.c' }", "`s.c` is read without"),
             ("o(t, x) :- i(t, x), k(t, _), !k(_, x).", PUBLIC, "`s.k` is read without"),
             ("o(t, x) :- i(t, low), k(_, x), low <= x.", PUBLIC, "`s.k` is read without"),
-            ("o(t, n) :- i(t, low), n = count : { c(x), low < x }.", "", "`p` does not keep tenants apart"),
+            ("o(t, n) :- i(t, low), n = count : { c(x), low < x }.", "", "`s.c` is read without a tenant"),
             (".decl m(x: number) m(x / 9) :- k(_, x). o(t, x) :- i(t, x), m(x).", "", "`s.k` is read without"),
             ("o(t, x) :- i(t, x).", "views.w = { from = 's.c', public = true, explain = true }", "no `tenant_column`"),
         ] {

@@ -2,8 +2,10 @@
 //!
 //! The views say which columns name tenants. Those are followed back through the programs, and then forward to the readers that no such view has.
 //!
-//! That is done again for the programs that are left without columns, and now their prefilters may drop the tenant. The others keep just the
-//! columns that they have. A publisher that cannot offer a further one would lose them all, and one that can would widen the gaps that it has had.
+//! That is done again, and now prefilters may drop the tenant. No program loses a column by that: one that cannot offer more keeps those that it has.
+//!
+//! A further column widens the gaps that a program has had for its tenants, at cuts that have been served. So a network that was stored
+//! before format 13 has the columns that it had then, and gains the rest with its next revision, as new versions of those programs.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -90,31 +92,36 @@ impl Wanted {
 
 impl Network {
     pub(crate) fn with_tenant_columns(mut self) -> Network {
-        self.find_tenant_columns(Prefilters::Preserve);
-        self.find_tenant_columns(Prefilters::MayDrop);
+        self.add_tenant_columns(Prefilters::Preserve, |_| true);
+        self.add_tenant_columns(Prefilters::MayDropButDomains, |program| program.tenant_columns.is_empty());
+        if self.definition.has_all_tenant_columns {
+            self.add_tenant_columns(Prefilters::MayDrop, |_| true);
+        }
         self
     }
 
-    /// Finds the columns of the programs that have none.
-    fn find_tenant_columns(&mut self, prefilters: Prefilters) {
-        let open = self.programs.iter().filter(|(_, program)| program.tenant_columns.is_empty());
-        let open = BTreeSet::from_iter(open.map(|(&id, _)| id));
+    /// Finds more columns for the programs that are open to that.
+    fn add_tenant_columns(&mut self, prefilters: Prefilters, is_open: impl Fn(&Program) -> bool) {
+        let open = BTreeSet::from_iter(self.programs.iter().filter(|(_, it)| is_open(it)).map(|(&id, _)| id));
+        let extend = |program: &mut Program, more: Preserved| {
+            let known = Preserved::from_iter(more.into_iter().chain(program.tenant_columns.clone()));
+            if known != program.tenant_columns
+                && let Ok(columns) = tenant_columns(&program.plan, known, prefilters)
+            {
+                program.tenant_columns = columns;
+            }
+        };
         let mut wanted = Wanted::default();
         wanted.add(self.views.values().flat_map(View::reads));
         for (id, program) in self.programs.iter_mut().rev() {
-            if let Some(known) = wanted.0.remove(id).filter(|_| open.contains(id)) {
-                program.tenant_columns = tenant_columns(&program.plan, known, prefilters).unwrap_or_default();
+            if let Some(more) = wanted.0.remove(id).filter(|_| open.contains(id)) {
+                extend(program, more);
             }
             wanted.add(program.reads());
         }
         for id in open {
-            let program = &self.programs[&id];
-            let known = Preserved::from_iter(self.offered_columns(program).chain(program.tenant_columns.clone()));
-            if known != program.tenant_columns
-                && let Ok(columns) = tenant_columns(&program.plan, known, prefilters)
-            {
-                self.programs.entry(id).and_modify(|program| program.tenant_columns = columns);
-            }
+            let offered = self.offered_columns(&self.programs[&id]).collect();
+            self.programs.entry(id).and_modify(|program| extend(program, offered));
         }
     }
 
@@ -264,6 +271,9 @@ mod tests {
             "o(t, x) :- i(t, x), i(t, y), x + y < now().",
             "o(t, x * a) :- i(t, x), c(a).",
             "o(t, n) :- c(a), i(t, x), a < x, n = range(0, a).",
+            "o(t, n) :- i(t, x), n = count : { j = range(0, x), j band 1 = 0 }.",
+            "o(t, n) :- i(t, y), x = y + 1, n = sum a * x : { c(a) }.",
+            "o(t, n) :- o(t, x), n = min a : { c(a), a > x }. o(t, x) :- i(t, x).",
             "o(t, x + y) :- o(t, x), i(t, y), x < 9. o(t, 0) :- i(t, _).",
             "o(t, n * 2) :- i(t, _), n = sum x * x : { i(t, x), !c(x) }.",
             "o(t, n) :- i(t, y), n = count : { i(t, x), x < y }. o(t, a) <= o(t, b) :- b <= a.",

@@ -13,7 +13,7 @@ from harness.steps import is_served, read, status
 @pytest.mark.slow
 @pytest.mark.parametrize(
     "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(445, match="another tenant waits")), False],
+    [pytest.param(True, marks=pytest.mark.bug(445)), False],
     ids=["trigger", "control"],
 )
 def test_an_overflow_in_a_product_stops_only_its_tenant(trigger):

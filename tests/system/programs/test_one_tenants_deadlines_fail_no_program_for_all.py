@@ -1,6 +1,7 @@
 """One tenant's deadlines fail a program that keeps tenants apart for that tenant alone.
 
-The program is the manual's own rule for `now()`, with `memory = "32MiB"`, and `cutwater check` has no note:
+The program is the manual's own rule for `now()`, with `memory = "32MiB"`, and `cutwater check` has no note.
+The tenant `a` writes more rows than fit, each with a time of its own. In the control long names take the memory.
 """
 
 import time
@@ -24,7 +25,7 @@ FILES = {
 @pytest.mark.slow
 @pytest.mark.parametrize(
     "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(1047, match="b waits for a's rows")), False],
+    [pytest.param(True, marks=pytest.mark.bug(1047)), False],
     ids=["trigger", "control"],
 )
 def test_one_tenants_deadlines_fail_no_program_for_all(trigger):

@@ -29,8 +29,26 @@ from harness.steps import is_served, read, status
         pytest.param(
             "r(t, n) :- o(t, x), n = count : { i = range(0, x), i band 1 = 2 }.",
             [0],
-            marks=pytest.mark.known_issue(446, match="counts as mixing"),
+            marks=pytest.mark.bug(446),
             id="count",
+        ),
+        pytest.param(
+            "r(t, n) :- o(t, y), x = y + 1, n = count : { i = range(0, x), i band 1 = 2 }.",
+            [0],
+            marks=pytest.mark.bug(446),
+            id="computed group",
+        ),
+        pytest.param(
+            "r(t, n) :- o(t, x), n = sum a * x : { k(a) }.",
+            [44],
+            marks=pytest.mark.bug(446),
+            id="overflow in the braces",
+        ),
+        pytest.param(
+            "r(t, x) :- o(t, x). r(t, a) :- r(t, x), k(a), 0 = count : { i = range(0, x), i band 1 = 2 }.",
+            [3, 4, 8],
+            marks=pytest.mark.bug(1190),
+            id="recursion",
         ),
     ],
 )

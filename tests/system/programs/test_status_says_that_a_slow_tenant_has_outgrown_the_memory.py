@@ -1,5 +1,4 @@
-"""A tenant that is set aside for its slowness, and then outgrows the program's `memory`, waits for ever under the wrong
-cause.
+"""If a tenant is set aside for its slowness, and then outgrows the program's `memory`, `status` gives that as the cause.
 
 One tenant loads rows that take longer than `tenant_turn`, and more than `memory`. That is the usual order, as the
 default 4 GiB take far over the default second to fill: examples/aws does so with one account of 600 instances. In
@@ -27,7 +26,7 @@ views.out = { from = "p.out", tenant_column = "t" }
 @pytest.mark.slow
 @pytest.mark.parametrize(
     "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(1048, match="kept the other tenants waiting")), False],
+    [pytest.param(True, marks=pytest.mark.bug(1048)), False],
     ids=["trigger", "control"],
 )
 def test_status_says_that_a_slow_tenant_has_outgrown_the_memory(trigger):

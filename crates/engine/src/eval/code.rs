@@ -3,9 +3,9 @@
 //! All the rules of a program or query share a few arrays and refer to spans of them, so a query that runs for one row
 //! finds its code in a few cache lines.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
-use cutwater_plan::{Functor, Length, Origin, Test};
+use cutwater_plan::{Functor, Length, Origin, RelationId, Test};
 use cutwater_rows::Type;
 use cutwater_store::table::IndexId;
 
@@ -267,6 +267,8 @@ pub struct Code {
     pub ops: Vec<Op>,
     /// For each of those in a program that keeps tenants apart, the register of the tenant, if it has been or is being bound.
     pub tenant_registers: Vec<Option<Register>>,
+    /// For those that derive a shared relation: that relation, and the registers of the columns which lead to its tenants, once all are known.
+    pub claim_registers: BTreeMap<usize, (RelationId, BTreeMap<usize, Range<Register>>)>,
     /// The registers and offsets of keys, patterns and heads.
     pub numbers: Vec<u32>,
     /// The constants, and room for all other values.
@@ -302,6 +304,7 @@ impl Code {
             triggers,
             ops,
             tenant_registers: _,
+            claim_registers: _,
             numbers,
             registers,
             symbols,

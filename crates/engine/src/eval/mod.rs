@@ -11,9 +11,10 @@
 //! - `late_indexes` takes the indexing of a large step's rows off the way to its result.
 //! - `dry_run` finds beforehand what a query needs of public views.
 //! - `from_filters` is a second way to evaluate a query from scratch.
-//! - `stopwatch` notes where a program's time goes, and `sampler` whose it is.
+//! - `stopwatch` notes where a program's time goes, and `sampler` whose it is, for which `claims` finds the tenants of shared rows.
 
 pub(crate) mod aggregate;
+pub(crate) mod claims;
 pub(crate) mod code;
 pub(crate) mod dred;
 mod dry_run;

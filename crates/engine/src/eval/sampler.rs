@@ -1,6 +1,7 @@
 //! Estimates whose work a program's step is doing, as a sampling profiler would.
 //!
 //! Every so much work, the join is asked for the tenant of one of its bindings, which is charged for all since the last sample.
+//! The work on a relation that tenants share is [claimed](super::claims), and then divided among those that demand its rows.
 //! Nothing that a program derives depends on this. It only says whom to leave out when a step fails.
 
 use std::{
@@ -10,9 +11,13 @@ use std::{
 };
 
 use cutwater_rows::Owner;
-use cutwater_store::{symbols::Symbols, table::words::word_at};
+use cutwater_store::{
+    symbols::Symbols,
+    table::{Table, words::word_at},
+};
 
 use super::{
+    claims::{Claim, Demanders},
     code::{Maintenance, Op, Register},
     join::Join,
 };
@@ -24,6 +29,8 @@ const SAMPLE_WORK: i64 = 1 << 13;
 const LEAST_SAMPLES: u64 = 8;
 /// A recursion's work counts so many times, as that of small rounds takes about that much longer.
 const RECURSION_WEIGHT: u64 = 3;
+/// Claims are settled once they come to so much work for each row that this looks at.
+const SETTLING_WORK: u64 = 16;
 /// Of the rows of outputs that are not stored, one in about so many is looked at.
 const SAMPLED_ROWS: usize = 64;
 
@@ -49,6 +56,10 @@ pub struct Sampler {
     last: Option<Instant>,
     /// Of this step, by the tenant's symbol.
     shares: BTreeMap<Option<u32>, Share>,
+    /// Likewise of the shared rows whose tenants have yet to be found, and all of that work.
+    claims: BTreeMap<Claim, Share>,
+    claimed_work: u64,
+    pub demanders: Demanders,
     /// The tenant whose turn has ended the step.
     pub delaying: Option<u32>,
     /// How many of the sampled rows of outputs that are not stored each tenant has, and how many rows come before the next such.
@@ -57,23 +68,36 @@ pub struct Sampler {
     random: u32,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Share {
     samples: u64,
     work: u64,
     time: Duration,
 }
 
+impl Share {
+    fn add(&mut self, more: Share) {
+        *self =
+            Share { samples: self.samples + more.samples, work: self.work + more.work, time: self.time + more.time };
+    }
+
+    /// So many samples, with a fraction of its work and time.
+    fn part(self, samples: u64, (part, whole): (u64, u64)) -> Share {
+        Share { samples, work: self.work * part / whole, time: self.time * part as u32 / whole as u32 }
+    }
+}
+
 impl Sampler {
     pub fn begin_step(&mut self) {
         self.shares.clear();
-        self.unsampled_work = 0;
+        self.claims.clear();
+        (self.unsampled_work, self.claimed_work) = (0, 0);
     }
 
     /// The step goes on, with a new meter that has so much work left.
     pub fn resume(&mut self, left: i64) {
         (self.due, self.last) =
-            (left - SAMPLE_WORK + self.unsampled_work, (!self.shares.is_empty()).then(Instant::now));
+            (left - SAMPLE_WORK + self.unsampled_work, self.samples().next().map(|_| Instant::now()));
     }
 
     /// That meter is done with. A sample that has come due stays so.
@@ -86,9 +110,13 @@ impl Sampler {
         *self.shares.iter().max_by_key(|(_, share)| share.work)?.0
     }
 
-    /// The most of the step's work that any one tenant has taken.
+    /// The most of the step's work that any one tenant may have taken.
     pub fn longest_turn(&self) -> u64 {
-        self.shares.range(Some(0)..).map(|(_, share)| share.work).max().unwrap_or(0)
+        self.shares.range(Some(0)..).map(|(_, share)| share.work).max().unwrap_or(0) + self.claimed_work
+    }
+
+    fn samples(&self) -> impl Iterator<Item = u64> {
+        self.shares.values().chain(self.claims.values()).map(|share| share.samples)
     }
 
     /// Fixed intervals could fall in step with the rows.
@@ -109,15 +137,40 @@ impl Sampler {
     }
 
     /// Takes what such lanes have sampled. Their tenants divide all that has been spent since the last sample.
-    pub(super) fn merge(&mut self, lanes: Vec<Sampler>, left: i64, symbols: &Symbols) -> Metered {
-        let all = lanes.iter().flat_map(|lane| lane.shares.values()).map(|share| share.samples).sum::<u64>();
-        let Share { work, time, .. } = if all > 0 { self.spent(left) } else { Share::default() };
+    pub(super) fn merge(&mut self, lanes: Vec<Sampler>, left: i64, tables: &[Table], symbols: &Symbols) -> Metered {
+        let all = lanes.iter().flat_map(Sampler::samples).sum::<u64>();
+        let spent = if all > 0 { self.spent(left) } else { Share::default() };
+        let part = |Share { samples, .. }| spent.part(samples, (samples, all));
         for lane in lanes {
             self.random = lane.random;
             lane.unstored.into_iter().for_each(|(tenant, rows)| *self.unstored.entry(tenant).or_default() += rows);
-            for (tenant, Share { samples, .. }) in lane.shares {
-                let (work, time) = (work * samples / all, time * samples as u32 / all as u32);
-                self.charge(tenant, Share { samples, work, time }, symbols)?;
+            lane.claims.into_iter().for_each(|(claim, share)| self.claim(claim, part(share)));
+            lane.shares.into_iter().try_for_each(|(tenant, share)| self.charge(tenant, part(share), symbols))?;
+        }
+        self.settle_if_due(tables, symbols)
+    }
+
+    fn claim(&mut self, claim: Claim, more: Share) {
+        self.claims.entry(claim).or_default().add(more);
+        self.claimed_work += more.work;
+    }
+
+    /// Charges the tenants of the claims, in equal parts. A lane knows no demanders, and keeps its claims.
+    fn settle_if_due(&mut self, tables: &[Table], symbols: &Symbols) -> Metered {
+        let is_due = self.claimed_work >= LEAST_SAMPLES * SAMPLE_WORK as u64
+            && !self.demanders.0.is_empty()
+            && self.claimed_work >= SETTLING_WORK * self.demanders.rows(tables) as u64;
+        if !is_due {
+            return Ok(());
+        }
+        let claims = std::mem::take(&mut self.claims);
+        self.claimed_work = 0;
+        for (share, tenants) in claims.values().zip(self.demanders.settle(&Vec::from_iter(claims.keys()), tables)) {
+            if tenants.is_empty() {
+                self.charge(None, *share, symbols)?;
+            }
+            for &tenant in &tenants {
+                self.charge(Some(tenant), share.part(share.samples, (1, tenants.len() as u64)), symbols)?;
             }
         }
         Ok(())
@@ -132,8 +185,7 @@ impl Sampler {
 
     fn charge(&mut self, tenant: Option<u32>, more: Share, symbols: &Symbols) -> Metered {
         let share = self.shares.entry(tenant).or_default();
-        *share =
-            Share { samples: share.samples + more.samples, work: share.work + more.work, time: share.time + more.time };
+        share.add(more);
         let (Some(turn), Some(word)) = (&self.turn, tenant) else { return Ok(()) };
         let work = |name| turn.work_of.get(name).copied().unwrap_or(turn.work);
         let is_over = share.samples >= LEAST_SAMPLES
@@ -164,17 +216,24 @@ impl Join<'_, '_> {
             Op::ChoosePlan(_) | Op::Jump(_) | Op::ScanIfFewer { .. } | Op::Endpoint { .. } => true,
             _ => false,
         };
-        let register = self.code.tenant_registers[at];
+        let (register, claimed) = (self.code.tenant_registers[at], self.code.claim_registers.get(&at));
+        let claimed_registers = claimed.iter().flat_map(|(_, columns)| columns.values()).map(|it| &it.start);
         // A later step will know.
-        if register.as_ref().is_some_and(binds) {
+        if register.iter().chain(claimed_registers).any(binds) {
             return Ok(());
         }
         let (frame, sampler) = (&mut self.scratch.frame, &mut self.context.sampler);
         let binding = sampler.random_below(frame.bindings());
-        let tenant = register.map(|register| word_at(frame.read(&[register])[0], binding));
+        let mut word = |register| word_at(frame.read(&[register])[0], binding);
         let spent = sampler.spent(self.meter.work);
         let weight = if self.maintenance == Maintenance::Dred { RECURSION_WEIGHT } else { 1 };
-        sampler.charge(tenant, Share { work: spent.work * weight, ..spent }, &self.context.symbols)
+        let spent = Share { work: spent.work * weight, ..spent };
+        let Some((relation, columns)) = claimed else {
+            return sampler.charge(register.map(word), spent, &self.context.symbols);
+        };
+        let values = columns.iter().map(|(&column, registers)| (column, registers.clone().map(&mut word).collect()));
+        sampler.claim(Claim { relation: *relation, values: values.collect() }, spent);
+        sampler.settle_if_due(&self.store.tables, &self.context.symbols)
     }
 
     /// The step at this place is about to derive rows that are not stored.

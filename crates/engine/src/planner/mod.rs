@@ -16,7 +16,9 @@ mod writer;
 use std::collections::BTreeMap;
 
 use cutwater_plan::{
-    self as plan, Atom, Constant, Expression, Fold, Length, Literal, Plan, RelationId, Term, preserved::Preserved,
+    self as plan, Atom, Constant, Expression, Fold, Length, Literal, Plan, RelationId, Term,
+    preserved::Preserved,
+    shared::{Shared, shared},
 };
 use cutwater_store::{symbols::Symbols, table::Table};
 
@@ -75,7 +77,11 @@ pub(crate) fn compile_with_tenants(
     symbols: &mut Symbols,
     meter: &mut Meter,
 ) -> Metered<Derived> {
-    let mut planner = Planner { tenants: tenants.clone(), ..Planner::new(plan, inputs, symbols, meter) };
+    let mut planner = Planner {
+        tenants: tenants.clone(),
+        shared: shared(plan, tenants),
+        ..Planner::new(plan, inputs, symbols, meter)
+    };
     // To compile the code that finds errors has as much work again.
     let mut free_work = planner.meter.work.min(Meter::UNLIMITED - planner.meter.work);
     for stratum in &plan.strata {
@@ -163,6 +169,7 @@ struct Planner<'a, 'i> {
     bytes: usize,
     check_bytes: usize,
     tenants: Preserved,
+    shared: Shared,
     inputs: Inputs<'i>,
     symbols: &'a mut Symbols,
     meter: &'a mut Meter,
@@ -206,6 +213,7 @@ impl<'a, 'i> Planner<'a, 'i> {
             bytes: plan.relations.len() * size_of::<Table>(),
             check_bytes: 0,
             tenants: Preserved::new(),
+            shared: Shared::new(),
             inputs,
             symbols,
             meter,

@@ -1,6 +1,6 @@
 //! Code generation: writes the bytecode of one join, a literal at a time, and allocates its registers.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use cutwater_plan::{self as plan, Constant, Expression, Functor, Literal, Term, Test, Variable};
 use cutwater_rows::{Type, Value};
@@ -429,7 +429,23 @@ impl<'l, 'a, 'i> JoinWriter<'l, 'a, 'i> {
             };
             self.planner.code.tenant_registers.resize(self.planner.code.ops.len() - 1, None);
             self.planner.code.tenant_registers.push(register);
+            if let Some(columns) = self.claim_registers() {
+                self.planner.code.claim_registers.insert(self.planner.code.ops.len() - 1, (head.relation, columns));
+            }
         }
+    }
+
+    /// If the head is shared: the registers of its columns that lead to the tenants, provided that all are known.
+    fn claim_registers(&self) -> Option<BTreeMap<usize, Range<Register>>> {
+        let head = &self.body.info.rule.head;
+        let mut columns = BTreeMap::new();
+        for &column in self.planner.shared.get(&head.relation)?.iter().flat_map(|it| it.columns.keys()) {
+            if let Term::Variable(variable) = head.terms[column] {
+                let Operand { register, kind } = self.variable(variable)?;
+                columns.insert(column, register..register + width(kind) as Register);
+            }
+        }
+        Some(columns)
     }
 }
 

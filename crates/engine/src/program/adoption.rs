@@ -13,14 +13,11 @@ use cutwater_plan::{Fold, Literal, Plan, RelationId, Rule, Subsumption, preserve
 use cutwater_rows::Type;
 use cutwater_store::{image::Reader, parallel::Parallelism};
 
-use super::DeltaRules;
-use crate::{
-    eval::{
-        Derived,
-        code::{Maintenance, Source},
-        store::TableId,
-    },
-    planner::rewrite::rewrite,
+use super::{DeltaRules, blame::rewritten};
+use crate::eval::{
+    Derived,
+    code::{Maintenance, Source},
+    store::TableId,
 };
 
 /// A plan, and the columns by which it keeps tenants apart.
@@ -40,9 +37,9 @@ impl Adoption {
         let [old_rules, new_rules] =
             [old, new].map(|(plan, tenants)| DeltaRules::with_tenants(plan, tenants, parallelism));
         let mut identities = Identities::default();
-        let of_old = identities.of_tables(&rewrite(old.0, None), &old_rules);
+        let of_old = identities.of_tables(&rewritten(old.0, old.1).0, &old_rules);
         let find = |identity| of_old.iter().position(|&it| it == identity).map(|table| table as TableId);
-        let same = Vec::from_iter(identities.of_tables(&rewrite(new.0, None), &new_rules).into_iter().map(find));
+        let same = Vec::from_iter(identities.of_tables(&rewritten(new.0, new.1).0, &new_rules).into_iter().map(find));
         let is_dear = |table: usize| {
             new_rules.derived.store.tables[table].index_count() > 0
                 || !new_rules.loaders.all.iter().any(|loader| loader.table as usize == table)

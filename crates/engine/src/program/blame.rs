@@ -10,18 +10,33 @@ use std::{
 use cutwater_plan::{
     Literal, Plan, RelationId, Rule, Term,
     preserved::{Analysis, Prefilters, Preserved},
+    shared::{Demander, shared},
 };
 use cutwater_rows::Owner;
 use cutwater_store::table::Table;
 
 use super::{DeltaRules, loader::InputLoader};
-use crate::{budget::Limit, eval::store::TableId};
+use crate::{
+    budget::Limit,
+    eval::{
+        claims::{Claim, Demanders, DemandingTable},
+        store::TableId,
+    },
+    planner::rewrite::{keep_tenants_of_computed_demands, rewrite},
+};
 
 /// About so many rows of each table are looked at.
 const SAMPLED_ROWS: usize = 1 << 12;
 
+/// A program's plan as it is evaluated, and the tenants' columns in that.
+pub(super) fn rewritten(plan: &Plan, tenants: &Preserved) -> (Plan, Preserved) {
+    let rewritten = rewrite(&keep_tenants_of_computed_demands(plan, tenants), None);
+    let tenants = tenant_columns(&rewritten, RelationId(plan.relations.len()), tenants);
+    (rewritten, tenants)
+}
+
 /// The tenants' columns in a rewritten plan, from those that it had before relations were added to it.
-pub(super) fn tenant_columns(plan: &Plan, first_added: RelationId, before: &Preserved) -> Preserved {
+fn tenant_columns(plan: &Plan, first_added: RelationId, before: &Preserved) -> Preserved {
     if before.is_empty() {
         return Preserved::new();
     }
@@ -44,6 +59,23 @@ fn new_column(rule: &Rule, columns: &Preserved) -> Option<(RelationId, usize)> {
     let tenants = atoms.filter_map(|atom| Some(&atom.terms[*columns.get(&atom.relation)?]));
     let mut variables = tenants.filter(|term| matches!(term, Term::Variable(_)));
     Some((head.relation, variables.find_map(|tenant| head.terms.iter().position(|term| term == tenant))?))
+}
+
+/// The tables in which the demanders of the shared relations are. An input may have several, each with some of its columns.
+pub(super) fn demanders(plan: &Plan, tenants: &Preserved, loaders: &[InputLoader]) -> Demanders {
+    let table = |Demander { relation, columns }: &Demander| {
+        let tenant_column = tenants[relation];
+        if !plan.relations[relation.0].input {
+            return Some(DemandingTable { table: relation.0 as TableId, tenant_column, columns: columns.clone() });
+        }
+        let tables = loaders.iter().filter(|loader| loader.input == *relation).filter_map(|loader| {
+            let place = |column| loader.columns.iter().position(|&it| it == column);
+            let columns = columns.iter().filter_map(|(&own, &column)| Some((own, place(column)?))).collect();
+            Some(DemandingTable { table: loader.table, tenant_column: place(tenant_column)?, columns })
+        });
+        tables.max_by_key(|it| it.columns.len())
+    };
+    Demanders(shared(plan, tenants).iter().map(|(&id, all)| (id, all.iter().filter_map(table).collect())).collect())
 }
 
 /// Where the tenants are in a program's tables.
@@ -97,6 +129,15 @@ impl DeltaRules {
         Some(table(first).present_ids().map(|row| self.context.symbols.text(table(first).word(row, offset))).collect())
     }
 
+    /// If a table has the rows of a shared relation, or sums them up: that relation, and its columns that lead to the tenants, each with the table's own.
+    fn claimed_columns(&self, table: TableId) -> Option<(RelationId, BTreeSet<(usize, usize)>)> {
+        let shape = self.derived.store.summaries.iter().find(|it| it.table == table).map(|it| &it.shape);
+        let relation = RelationId(shape.map_or(table, |shape| shape.source) as usize);
+        let place = |own| shape.map_or(Some(own), |shape| shape.columns.iter().position(|&it| it == own));
+        let columns = self.context.sampler.demanders.0.get(&relation)?.iter().flat_map(|it| it.columns.keys());
+        Some((relation, columns.filter_map(|&own| Some((own, place(own)?))).collect()))
+    }
+
     /// Unless it has less than belongs to no tenant, and the rest would not fit without it.
     fn largest_tenant(&self) -> Option<&[u8]> {
         let (store, symbols) = (&self.derived.store, &self.context.symbols);
@@ -107,17 +148,32 @@ impl DeltaRules {
         }
         // Symbols are divided as the texts of the rows are, and what is not stored as its sampled rows are.
         let (mut texts, mut all_texts) = (BTreeMap::<&[u8], i64>::new(), 0);
+        let mut claims = BTreeMap::<Claim, [i64; 2]>::new();
+        let mut charge = |tenant, [bytes, text]: [i64; 2]| {
+            *sizes.entry(symbols.text(tenant)).or_default() += bytes;
+            *texts.entry(symbols.text(tenant)).or_default() += text;
+        };
         for (id, table) in (0..).zip(&store.tables) {
             let (step, offsets) = (sampling_step(table), table.symbol_offsets());
-            let tenant_offset = columns.get(&id).map(|&column| table.offsets(column).start);
+            let (tenant_offset, claimed) =
+                (columns.get(&id).map(|&it| table.offsets(it).start), self.claimed_columns(id));
             for row in table.ids().step_by(step) {
                 let text = (step * table.key(row, &offsets).map(|word| symbols.text(word).len()).sum::<usize>()) as i64;
+                let bytes = (step * table.bytes() / table.held()) as i64;
                 all_texts += text;
-                if let Some(tenant) = tenant_offset.map(|offset| symbols.text(table.word(row, offset))) {
-                    *sizes.entry(tenant).or_default() += (step * table.bytes() / table.held()) as i64;
-                    *texts.entry(tenant).or_default() += text;
+                if let Some(offset) = tenant_offset {
+                    charge(table.word(row, offset), [bytes, text]);
+                } else if let Some((relation, claimed)) = &claimed {
+                    let words = |column| table.offsets(column).map(|offset| table.word(row, offset)).collect();
+                    let values = claimed.iter().map(|&(own, column)| (own, words(column))).collect();
+                    let sum = claims.entry(Claim { relation: *relation, values }).or_default();
+                    *sum = [sum[0] + bytes, sum[1] + text];
                 }
             }
+        }
+        let settled = self.context.sampler.demanders.settle(&Vec::from_iter(claims.keys()), &store.tables);
+        for (sum, tenants) in claims.values().zip(settled) {
+            tenants.iter().for_each(|&tenant| charge(tenant, sum.map(|it| it / tenants.len() as i64)));
         }
         let mut add_share = |tenant, bytes: i64, part: i64, whole: i64| {
             *sizes.entry(tenant).or_default() +=

@@ -45,7 +45,7 @@ use crate::{
         stopwatch::{Account, Stopwatch},
         store::{TableId, Uncounted},
     },
-    planner::{self, Inputs, rewrite::rewrite},
+    planner::{self, Inputs},
 };
 
 /// Room is made ahead for no more than one row for each so many bytes that are left.
@@ -137,8 +137,7 @@ impl DeltaRules {
     fn with_symbols(plan: &Plan, tenants: &Preserved, parallelism: Parallelism, symbols: Symbols) -> DeltaRules {
         let mut context = Context { symbols, parallelism, is_program: true, ..Context::default() };
         let mut loaders = Vec::new();
-        let (first_added, plan) = (RelationId(plan.relations.len()), &rewrite(plan, None));
-        let tenants = &blame::tenant_columns(plan, first_added, tenants);
+        let (plan, tenants) = &blame::rewritten(plan, tenants);
         let derived = planner::compile_with_tenants(
             (plan, tenants),
             Inputs::Program(&mut loaders),
@@ -147,6 +146,7 @@ impl DeltaRules {
         );
         let derived = derived.expect("planning a program has no limits");
         context.stopwatch = Stopwatch::new(derived.code.rules.len(), derived.store.tables.len());
+        context.sampler.demanders = blame::demanders(plan, tenants, &loaders);
         let mut scratch = Scratch::default();
         scratch.outputs.resize_with(plan.relations.len(), Default::default);
         scratch.pending.resize(derived.store.tables.len(), Vec::new());

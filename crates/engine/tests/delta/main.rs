@@ -2,6 +2,7 @@
 
 mod absences;
 mod adoption;
+mod blame;
 mod budgets;
 mod copies;
 mod costs;

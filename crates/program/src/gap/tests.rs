@@ -118,7 +118,17 @@ fn named_beside(returning: Tenants) -> Option<Arc<str>> {
         node.setup.inputs[0].copies = vec![upstream];
         node.inlet = node.setup.inlet(None);
         let (cut, floor, gaps, attempts, delay, permits, lineage) = Default::default();
-        node.own_gaps.notice = Some(GapNotice { epoch: EPOCH, cut, floor, gaps, attempts, delay, permits, lineage });
+        node.own_gaps.notice = Some(GapNotice {
+            epoch: EPOCH,
+            cut,
+            floor,
+            gaps,
+            attempts,
+            delay,
+            permits,
+            permits_from: floor.next(),
+            lineage,
+        });
         Ok(Evaluating(node))
     });
     world.run_until(|world| world.role::<Evaluating>(copy).0.state.failure().is_some());

@@ -219,7 +219,7 @@ impl Join<'_, '_> {
         let works = harvests.iter().map(|it| it.work as u64);
         self.context.overlapped_work += works.clone().sum::<u64>() - works.max().unwrap_or(0);
         let samplers = harvests.iter_mut().map(|it| std::mem::take(&mut it.context.sampler)).collect();
-        self.context.sampler.merge(samplers, self.meter.work, &self.context.symbols)?;
+        self.context.sampler.merge(samplers, self.meter.work, &self.store.tables, &self.context.symbols)?;
         match maintenance {
             Maintenance::Counting | Maintenance::Dred => self.count_in_bulk(&harvests, parallelism),
             Maintenance::Stateless => harvests.iter_mut().try_for_each(|it| self.take_output(&mut it.scratch)),

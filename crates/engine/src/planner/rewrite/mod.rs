@@ -7,12 +7,14 @@
 //! The relations of the plan keep their numbers and their rows.
 
 mod computed;
+mod demands;
 mod projection;
 
 use std::collections::{BTreeSet, HashMap};
 
 use cutwater_plan::{Atom, Column, Literal, Plan, Relation, RelationId, Rule, Stratum, Term, Variable, declared_name};
 
+pub(crate) use self::demands::keep_tenants_of_computed_demands;
 use crate::budget::{Meter, Metered, Size};
 
 /// The same plan, with such rules split. For a query, `public` has the inputs that are public views.

@@ -1,0 +1,104 @@
+//! The tenant that is named for the work and the memory of the relations that tenants share.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use cutwater_datalog::{File, compile};
+use cutwater_engine::{Cause, DeltaRules, Exhausted, Share, Turn};
+use cutwater_plan::{RelationId, preserved::Prefilters, tenancy::tenant_columns};
+use cutwater_rows::Partition;
+use cutwater_store::parallel::Parallelism;
+
+use super::*;
+
+const HUGE: &str = "4000000000000000000";
+const TURN: u64 = 400_000;
+
+/// A program from the tenants' `o` and the common `k` to the tenants' `r`, with its first input.
+fn program(rules: &str, threads: usize, partition: Partition) -> (DeltaRules, RelationId) {
+    let text = format!(".decl o, r(t: symbol, x: number) .decl k(a: number) .input o .output r k(1). k(7). {rules}");
+    let plan = compile(&[File::new("p.dl", text)]).unwrap();
+    let tenants = tenant_columns(&plan, plan.outputs().map(|(id, _)| (id, 0)), Prefilters::MayDrop).expect(rules);
+    let evaluator = DeltaRules::of_share(&Share::new(&plan, partition), &tenants, Parallelism { work: 512, threads });
+    (evaluator, plan.inputs().find(|(_, input)| input.name == "o").unwrap().0)
+}
+
+fn with_turns(mut evaluator: DeltaRules) -> DeltaRules {
+    evaluator.limit_turns(Some(Arc::new(Turn { time: Duration::ZERO, work_of: [].into(), work: TURN })));
+    evaluator.limit(u64::MAX, u64::MAX, 100 * TURN);
+    evaluator
+}
+
+/// Loads a row of each of many tenants, with these.
+fn load(mut evaluator: DeltaRules, input: RelationId, more: impl Iterator<Item = String>) -> Option<Exhausted> {
+    evaluator.step(vec![vec![(input, changes((0..50).map(|n| format!("+t{n},{n}")).chain(more)))]]);
+    evaluator.exhausted()
+}
+
+fn only(tenant: &str) -> BTreeSet<Arc<str>> {
+    [tenant.into()].into()
+}
+
+#[test]
+fn the_work_of_a_group_is_that_of_the_tenant_who_demands_it() {
+    for rules in [
+        "r(t, n) :- o(t, x), n = count : { i = range(0, x), i band 1 = 2 }.",
+        "r(t, n) :- o(t, y), x = y bor 1, n = count : { i = range(0, x), i band 1 = 2 }.",
+        "r(t, n) :- o(t, x), k(a), n = count : { i = range(a, x), i band 1 = 2 }.",
+        "r(t, n) :- o(t, x), n = count : { k(a), m = count : { i = range(a, x), i band 1 = 2 }, m > 0 }.",
+        "r(t, x) :- o(t, x). r(t, a) :- r(t, x), k(a), 0 = count : { i = range(0, x), i band 1 = 2 }.",
+    ] {
+        for threads in [1, 4] {
+            let (evaluator, input) = program(rules, threads, Partition::WHOLE);
+            let exhausted = load(with_turns(evaluator), input, [format!("+bob,{HUGE}")].into_iter()).expect(rules);
+            assert_eq!((exhausted.cause, exhausted.tenants), (Cause::Delay, only("bob")), "{rules}");
+        }
+    }
+}
+
+#[test]
+fn many_small_groups_add_up_for_each_tenant_and_not_for_all() {
+    let rules = "r(t, n) :- o(t, x), n = count : { i = range(x, x + 1000), i band 1 = 2 }.";
+    let run = |tenants: usize| {
+        let (evaluator, input) = program(rules, 4, Partition::WHOLE);
+        load(with_turns(evaluator), input, (0..3000).map(|n| format!("+u{},{}", n % tenants, 100 + n)))
+    };
+    assert_eq!(run(1).unwrap().tenants, only("u0"));
+    assert_eq!(run(300), None);
+}
+
+#[test]
+fn shared_rows_take_the_memory_of_the_tenant_who_demands_them() {
+    for (rules, rows, first) in [
+        ("r(t, 0) :- o(t, x), x < now().", 10_000, "1000"),
+        ("r(t, 0) :- o(t, x), now() < x + 5, x != 7.", 10_000, "1000"),
+        ("r(t, n) :- o(t, x), n = max i : { i = range(0, x) }.", 1, HUGE),
+        ("r(t, n) :- o(t, y), x = y bor 1, n = max i : { i = range(0, x) }.", 1, HUGE),
+    ] {
+        let (evaluator, input) = program(rules, 4, Partition::WHOLE);
+        let rows = (0..rows).map(|n| format!("+bob,{}", first.parse::<i64>().unwrap() + n));
+        let exhausted = load(evaluator.with_memory(1 << 20), input, rows).expect(rules);
+        assert!(matches!(exhausted.cause, Cause::Memory { .. }), "{rules}");
+        assert_eq!(exhausted.tenants, only("bob"), "{rules}");
+    }
+}
+
+#[test]
+fn an_overflow_within_the_braces_names_the_tenants_who_demand_it() {
+    let (evaluator, input) = program("r(t, n) :- o(t, x), n = sum a * x : { k(a) }.", 1, Partition::WHOLE);
+    let exhausted = load(evaluator, input, ["bob", "cy"].map(|it| format!("+{it},{HUGE}")).into_iter()).unwrap();
+    assert_eq!(exhausted.tenants, &only("bob") | &only("cy"));
+}
+
+#[test]
+fn a_worker_is_charged_for_all_its_deadlines() {
+    let run = |partition| {
+        let (evaluator, input) = program("r(t, 0) :- o(t, x), x < now().", 1, partition);
+        let mut evaluator = evaluator.with_memory(1 << 20);
+        let fits = |step: &usize| {
+            evaluator.step(vec![vec![(input, changes((0..100).map(|n| format!("+bob,{}", 100 * step + n))))]]);
+            evaluator.exhausted().is_none()
+        };
+        (0..1000).take_while(fits).count()
+    };
+    assert_eq!(run(Partition { index: 1, of: 8 }), run(Partition::WHOLE));
+}
