@@ -1,4 +1,4 @@
-"""If a tenant is set aside for its slowness, and then outgrows the program's `memory`, `status` gives that as the cause.
+"""If a tenant is set aside as slow, and then outgrows the program's `memory`, `status` gives that as the cause.
 
 One tenant loads rows that take longer than `tenant_turn`, and more than `memory`. That is the usual order, as the
 default 4 GiB take far over the default second to fill: examples/aws does so with one account of 600 instances. In

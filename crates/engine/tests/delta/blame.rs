@@ -1,10 +1,18 @@
 //! The tenant that is named for the work and the memory of the relations that tenants share.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use cutwater_datalog::{File, compile};
+use cutwater_datalog::{
+    File, compile,
+    random::Case,
+    reference::{Reference, Rows, owned},
+};
 use cutwater_engine::{Cause, DeltaRules, Exhausted, Share, Turn};
-use cutwater_plan::{RelationId, preserved::Prefilters, tenancy::tenant_columns};
+use cutwater_plan::{Constant, RelationId, preserved::Prefilters, shared::shared, tenancy::tenant_columns};
 use cutwater_rows::Partition;
 use cutwater_store::parallel::Parallelism;
 
@@ -101,4 +109,44 @@ fn a_worker_is_charged_for_all_its_deadlines() {
         (0..1000).take_while(fits).count()
     };
     assert_eq!(run(Partition { index: 1, of: 8 }), run(Partition::WHOLE));
+}
+
+/// Those in which only prefilters drop the tenant, with a column for it in their first input.
+#[test]
+fn random_programs_lose_just_the_rows_of_a_tenant_that_is_left_out() {
+    let (left_out, mut sharing) = (Constant::Symbol("a".into()), 0);
+    for mut case in (0..3000).map(Case::without_errors) {
+        let plan = compile(&[case.program()]).unwrap();
+        let id = |name: &str| plan.inputs().find(|(_, input)| input.name == name).map(|(id, _)| id);
+        let column = case.inputs[0].columns.iter().position(|it| it.kind == Type::Symbol);
+        let Ok(tenants) = tenant_columns(&plan, id(&case.inputs[0].name).zip(column), Prefilters::MayDrop) else {
+            continue;
+        };
+        if shared(&plan, &tenants).is_empty() {
+            continue;
+        }
+        sharing += 1;
+        let stays = |id, row: &[Constant]| tenants.get(&id).is_none_or(|&column| row[column] != left_out);
+        let mut evaluator = DeltaRules::with_tenants(&plan, &tenants, Parallelism::default());
+        let (reference, mut outputs) = (Reference::new(&[case.program()]).unwrap(), BTreeMap::<_, Rows>::new());
+        for _ in 0..8 {
+            let batch = case.batch().into_iter().filter_map(|(name, sign, row)| {
+                let mut change = ChangesBuilder::default();
+                change.push_values(sign, row.iter().map(Constant::value));
+                Some((id(&name).filter(|&id| stays(id, &row))?, change.finish()))
+            });
+            for (output, changes) in evaluator.step(vec![batch.collect()]).remove(0) {
+                let rows = outputs.entry(output).or_default();
+                for (sign, row) in changes.iter() {
+                    assert!(if sign == Sign::Insert { rows.insert(owned(row)) } else { rows.remove(&owned(row)) });
+                }
+            }
+            let mut all = reference.evaluate(&case.rows);
+            for (id, output) in plan.outputs() {
+                let expected = all.remove(&output.name).unwrap().into_iter().filter(|row| stays(id, row));
+                assert_eq!(*outputs.entry(id).or_default(), Rows::from_iter(expected), "{case:?}");
+            }
+        }
+    }
+    assert!(sharing >= 10, "only {sharing} programs share any rows");
 }
