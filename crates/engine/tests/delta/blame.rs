@@ -1,15 +1,10 @@
 //! The tenant that is named for the work and the memory of the relations that tenants share.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cutwater_datalog::{
     File, compile,
-    random::Case,
-    reference::{Reference, Rows, owned},
+    reference::{Database, Reference, Rows, owned},
 };
 use cutwater_engine::{Cause, DeltaRules, Exhausted, Share, Turn};
 use cutwater_plan::{Constant, RelationId, preserved::Prefilters, shared::shared, tenancy::tenant_columns};
@@ -111,42 +106,40 @@ fn a_worker_is_charged_for_all_its_deadlines() {
     assert_eq!(run(Partition { index: 1, of: 8 }), run(Partition::WHOLE));
 }
 
-/// Those in which only prefilters drop the tenant, with a column for it in their first input.
 #[test]
-fn random_programs_lose_just_the_rows_of_a_tenant_that_is_left_out() {
-    let (left_out, mut sharing) = (Constant::Symbol("a".into()), 0);
-    for mut case in (0..3000).map(Case::without_errors) {
-        let plan = compile(&[case.program()]).unwrap();
-        let id = |name: &str| plan.inputs().find(|(_, input)| input.name == name).map(|(id, _)| id);
-        let column = case.inputs[0].columns.iter().position(|it| it.kind == Type::Symbol);
-        let Ok(tenants) = tenant_columns(&plan, id(&case.inputs[0].name).zip(column), Prefilters::MayDrop) else {
-            continue;
-        };
-        if shared(&plan, &tenants).is_empty() {
-            continue;
-        }
-        sharing += 1;
-        let stays = |id, row: &[Constant]| tenants.get(&id).is_none_or(|&column| row[column] != left_out);
+fn to_leave_a_tenant_out_changes_no_row_of_another() {
+    let (rng, left_out) = (&mut fastrand::Rng::with_seed(0), Constant::Symbol("a".into()));
+    for rules in [
+        "r(t, n) :- o(t, x), n = count : { i = range(0, x), !k(i) }.",
+        "r(t, n) :- o(t, y), x = y * 2 - 3, n = sum a : { k(a), a < x }.",
+        "r(t, n) :- o(t, y), o(t, z), x = y + z, !o(t, x), n = count : { k(a), a < x }.",
+        "r(t, n) :- o(t, y), k(b), x = y * b, n = max a : { k(a), a <= x, a != b }.",
+        "r(t, n) :- o(t, _), x = count : { o(t, _) }, n = count : { k(a), a < x }.",
+        "r(t, n) :- o(t, x), n = count : { k(a), z = a + x, 1 < count : { k(b), b < z } }.",
+        "r(t, x) :- o(t, x). r(t, n) :- r(t, x), n = min a : { k(a), a > x }.",
+        "r(t, x + 1) :- o(t, x). r(t, n) :- r(t, x), n = min y : { o(t, y), y > x }.",
+        "r(t, x) :- o(t, x), !o(t, x + 1). r(t, a) :- r(t, x), k(a), 2 > count : { k(b), b > x, b < a }.",
+    ] {
+        let text = format!(".decl o, r(t: symbol, x: number) .decl k(a: number) .input o, k .output r {rules}");
+        let files = [File::new("p.dl", text)];
+        let (plan, reference) = (compile(&files).unwrap(), Reference::new(&files).unwrap());
+        let tenants = tenant_columns(&plan, plan.outputs().map(|(id, _)| (id, 0)), Prefilters::MayDrop).expect(rules);
+        assert!(!shared(&plan, &tenants).is_empty(), "{rules}");
         let mut evaluator = DeltaRules::with_tenants(&plan, &tenants, Parallelism::default());
-        let (reference, mut outputs) = (Reference::new(&[case.program()]).unwrap(), BTreeMap::<_, Rows>::new());
-        for _ in 0..8 {
-            let batch = case.batch().into_iter().filter_map(|(name, sign, row)| {
-                let mut change = ChangesBuilder::default();
-                change.push_values(sign, row.iter().map(Constant::value));
-                Some((id(&name).filter(|&id| stays(id, &row))?, change.finish()))
-            });
-            for (output, changes) in evaluator.step(vec![batch.collect()]).remove(0) {
-                let rows = outputs.entry(output).or_default();
-                for (sign, row) in changes.iter() {
-                    assert!(if sign == Sign::Insert { rows.insert(owned(row)) } else { rows.remove(&owned(row)) });
-                }
+        let (mut inputs, mut output) = (Database::from(["o", "k"].map(|it| (it.into(), Rows::new()))), Rows::new());
+        for _ in 0..300 {
+            let (id, input) = plan.inputs().nth(rng.usize(..2)).unwrap();
+            let tenant = (input.name == "o").then(|| Constant::Symbol(["a", "b", "c"][rng.usize(..3)].into()));
+            let row = Vec::from_iter(tenant.into_iter().chain([Constant::Number(rng.i64(0..8))]));
+            let (rows, mut change) = (inputs.get_mut(&input.name).unwrap(), ChangesBuilder::default());
+            let sign = if rows.remove(&row) || !rows.insert(row.clone()) { Sign::Delete } else { Sign::Insert };
+            change.push_values(sign, row.iter().map(Constant::value));
+            let given = Vec::from_iter((row[0] != left_out).then(|| (id, change.finish())));
+            for (sign, row) in evaluator.step(vec![given])[0].iter().flat_map(|(_, changes)| changes.iter()) {
+                assert!(if sign == Sign::Insert { output.insert(owned(row)) } else { output.remove(&owned(row)) });
             }
-            let mut all = reference.evaluate(&case.rows);
-            for (id, output) in plan.outputs() {
-                let expected = all.remove(&output.name).unwrap().into_iter().filter(|row| stays(id, row));
-                assert_eq!(*outputs.entry(id).or_default(), Rows::from_iter(expected), "{case:?}");
-            }
+            let all = reference.evaluate(&inputs).remove("r").unwrap();
+            assert_eq!(output, Rows::from_iter(all.into_iter().filter(|row| row[0] != left_out)), "{rules}");
         }
     }
-    assert!(sharing >= 10, "only {sharing} programs share any rows");
 }
