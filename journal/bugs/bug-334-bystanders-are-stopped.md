@@ -16,6 +16,16 @@ changes are set aside, and their trials tell them apart. If the cut fails even t
 **What is left.** At most 4,096 tenants wait for one program, as every notice lists them; 1,500 were tested. So a program with more tenants than that has no last round. A higher limit would only move the threshold. To have none, notices and marks would have to be changes rather than lists,
 and trials be shared. That was not built. `test_even_if_over_4096_tenants_overflow` is expected to fail.
 
+**Without the limit.** That was tried, with so many tenants that overflow in one write, and one bystander. It was one run each, of a debug build with one copy on a crowded machine.
+
+| tenants that wait | the bystander's median from write to answer | returned 20 s after the correction |
+|---|---|---|
+| 1,000 | 0.03 s | all |
+| 4,097 | 0.05 s | 279 |
+| 16,000 | 0.32 s | 56 |
+
+Each return takes a cut, and each cut goes through all who wait. So at that rate 16,000 would need over an hour, where a gap for all ends with one load. The limit stays until returns and trials go in batches.
+
 ## While a copy is down
 
 **The cause.** The silent copy might have served the cut, so the other replayed it without turns.

@@ -115,3 +115,8 @@ and stopped runaways for good. The leader has the same reports and the same disk
 
 [Permits](../permits.md) are such a commit for heavy cuts alone, and do not close this. A cut is heavy by the memory of the copy that serves it, and a later `ulimit` may be any amount lower. A permit whenever a program has grown by some share
 would put a commit into each hop of every small program that grows, and still miss a limit that lies within that share. It was not built.
+
+**The simulation's excuse.** Runs with starved copies check no cursor of a query that reads a program. Without that excuse, 119 of the first 120 seeds of `--starved` pass. In seed 85 the logs and a copy restart, the copy with less memory, and a gap begins 47 cuts before an acknowledged cursor. So the excuse stays while the bug does.
+
+**To try.** A permit at each doubling of a program's size, which records that size. A copy would count as starved if a roomier one has had a permit for over a quarter of its memory. That needs no report, and a runaway would wait only under a limit that was lowered to near the program's size.
+It takes a new entry of the cut log, and one for shrinking. A copy that is cut off from the cut log could then no longer grow, which several stories rely on. It has not been built.
