@@ -64,7 +64,8 @@ function showCauses({ nodes }) {
 }
 
 function drawStep(node) {
-  const more = node.partial ? [html("span", { class: "faint warning" }, "not all of its premises are shown")] : [];
+  const lacking = node.kind === "missing" ? "not all deletions were searched" : "not all of its premises are shown";
+  const more = node.partial ? [html("span", { class: "faint warning" }, lacking)] : [];
   return html("div", { class: "step", "data-kind": node.kind }, describe(node), more);
 }
 

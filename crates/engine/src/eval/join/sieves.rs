@@ -46,7 +46,7 @@ pub(crate) struct Sieves {
     met: HashSet<u64>,
     pub(super) bytes: usize,
     /// Whether one side's steps are being run alone.
-    pub(super) is_sifting: bool,
+    pub is_sifting: bool,
     /// If so, the register of the tenant, if that has not been bound.
     pub unbound: Option<Register>,
 }
