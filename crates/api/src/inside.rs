@@ -61,6 +61,7 @@ pub struct Step {
     #[serde(flatten)]
     pub kind: StepKind,
     /// Whether it has further premises. They are behind its last, if that is `truncated`, or else take a higher `limit` or fewer nulls.
+    /// For a pattern of a source, it says that the memory did not do to search all deletions.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub partial: bool,
     /// The premises that are left out because they lead back to this node.

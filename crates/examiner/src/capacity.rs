@@ -1,6 +1,9 @@
 //! What the examiner's process has the memory for. A question that needs more is refused, as it would end all others with it.
 //!
 //! Quotas bound only tenants' questions, and know nothing of the host. This bounds all.
+//!
+//! One examination at a time may evaluate within all the memory that there is for that. The others have a small share each, and one
+//! that outgrows its share begins again when it can have all. So small questions never wait for a large one.
 
 use cutwater_protocol::examine::Failure;
 use cutwater_runtime::kib;
@@ -12,13 +15,15 @@ const ROW_BYTES: u64 = 80;
 /// A load is looked at again once it has grown by an eighth, and by this. So a small one is never refused.
 const STEP_BYTES: usize = kib(256);
 const STEP_SHARE: usize = 8;
+/// A share is the memory for evaluations, divided by this. Up to eight examinations have one.
+const SHARES: u64 = 32;
 
 /// The memory of an examiner's process, in bytes. By default it has no end.
 #[derive(Clone, Copy)]
 pub struct Capacity {
     /// Tells how much more it could get, if it can.
     pub spare: fn() -> Option<u64>,
-    /// The most that one evaluation may hold.
+    /// The most that an evaluation may hold, beside the shares of others.
     pub evaluation: u64,
 }
 
@@ -65,11 +70,33 @@ impl Capacity {
         }
     }
 
+    /// What an examination gets that begins now.
+    pub(crate) fn allot(&self, is_taken: bool) -> Allotment {
+        let is_share = is_taken && self.evaluation < u64::MAX;
+        Allotment { bytes: if is_share { self.evaluation / SHARES } else { self.evaluation }, is_share }
+    }
+}
+
+/// The memory within which one examination evaluates. By default it has no end.
+#[derive(Clone, Copy)]
+pub(crate) struct Allotment {
+    pub bytes: u64,
+    /// If so, it must fail with [`Allotment::exceeded`] rather than say less for lack of memory.
+    pub is_share: bool,
+}
+
+impl Default for Allotment {
+    fn default() -> Allotment {
+        Allotment { bytes: u64::MAX, is_share: false }
+    }
+}
+
+impl Allotment {
     /// For an evaluation that has outgrown it.
-    pub(crate) fn exceeded(&self) -> Failure {
+    pub fn exceeded(&self) -> Failure {
         Failure::TooLarge(format!(
             "evaluating this takes more than the {} bytes that the examiner's `ulimit` leaves for it",
-            self.evaluation
+            self.bytes
         ))
     }
 }

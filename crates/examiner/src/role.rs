@@ -2,8 +2,9 @@
 //!
 //! ```text
 //!   Queued ──▶ Computing ──▶ Answering
-//!                ▲    │
-//!                └─ Waiting
+//!               ▲     ▲
+//!               ▼     ▼
+//!         Waiting     Cramped
 //! ```
 //!
 //! A tenant has one examination under way at a time, from its start to its last part. Its next then goes to the back of the
@@ -16,15 +17,15 @@ use cutwater_engine::Patience;
 use cutwater_log_client::{Client, Reporter};
 use cutwater_protocol::{
     Cut,
-    examine::{Examination, ExaminedCut, Failure, HEARTBEAT, Reply, Request},
+    examine::{Examination, Failure, HEARTBEAT, Reply, Request},
     report::{Progress, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Job, Link, NodeId, Role, Service, decode};
 use cutwater_stream::{Inlet, Input};
-use cutwater_topology::{Catalog, Publisher, Reconfigure, Shard};
+use cutwater_topology::{Catalog, Network, Publisher, Reconfigure, Shard};
 
 use crate::{
-    capacity::{Capacity, Claim, Rivals},
+    capacity::{Allotment, Capacity, Claim, Rivals},
     document::Document,
     task::{Supply, Task, Yield},
     wait::{CallTag, Wait},
@@ -56,11 +57,15 @@ pub struct Examiner {
 }
 
 struct Entry {
-    asker: String,
-    at: ExaminedCut,
+    examination: Examination,
+    /// Its place in the queue.
+    turn: u64,
     /// It has the nodes of that cut's revision, which a later one may lack.
     catalog: Arc<Catalog>,
+    network: Arc<Network>,
     stage: Stage,
+    /// It counts while the examination is running.
+    allotment: Allotment,
     /// Whether its gateway has hung up. Its job is then told to stop, and keeps its place until it has.
     is_cancelled: bool,
     patience: Patience,
@@ -69,10 +74,21 @@ struct Entry {
 }
 
 enum Stage {
-    Queued { turn: u64, task: Task },
+    Queued,
+    /// It has outgrown its share of the memory, and waits for all.
+    Cramped,
     Computing(Job<Yield>),
     Waiting(Task, Wait),
-    Answering { rest: Document, deadline: Instant },
+    Answering {
+        rest: Document,
+        deadline: Instant,
+    },
+}
+
+impl Stage {
+    fn is_running(&self) -> bool {
+        matches!(self, Stage::Computing(_) | Stage::Waiting(..))
+    }
 }
 
 impl Examiner {
@@ -123,8 +139,8 @@ impl Examiner {
     }
 
     fn enqueue(&mut self, link: Link, examination: Examination) -> Result<(), Failure> {
-        let (asker, at) = (examination.asker.clone(), examination.at.clone());
-        if self.examinations.values().filter(|entry| entry.asker == asker).count() >= HELD_PER_ASKER {
+        let Examination { asker, at, .. } = &examination;
+        if self.examinations.values().filter(|entry| entry.examination.asker == *asker).count() >= HELD_PER_ASKER {
             return Err(Failure::TooMany);
         }
         if self.examinations.len() >= HELD && asker != Shard::OPERATOR {
@@ -134,19 +150,17 @@ impl Examiner {
             return Err(Failure::Unavailable("the examiner does not have the revision of that cut".to_owned()));
         };
         self.next_turn += 1;
-        let patience = Patience::new(Patience::LOAD);
-        let task =
-            Task::new(self.catalog.clone(), revision.network.clone(), examination, patience.clone(), self.capacity);
-        let stage = Stage::Queued { turn: self.next_turn, task };
         self.examinations.insert(
             link,
             Entry {
-                asker,
-                at,
+                examination,
+                turn: self.next_turn,
                 catalog: self.catalog.clone(),
-                stage,
+                network: revision.network.clone(),
+                stage: Stage::Queued,
+                allotment: Allotment::default(),
                 is_cancelled: false,
-                patience,
+                patience: Patience::new(Patience::LOAD),
                 claim: Claim::default(),
             },
         );
@@ -177,41 +191,52 @@ impl Examiner {
     }
 
     fn remove(&mut self, link: Link) -> Option<Stage> {
-        let Entry { asker, stage, .. } = self.examinations.remove(&link)?;
-        for entry in self.examinations.values_mut().filter(|entry| entry.asker == asker) {
-            if let Stage::Queued { turn, .. } = &mut entry.stage {
+        let Entry { examination, stage, .. } = self.examinations.remove(&link)?;
+        for entry in self.examinations.values_mut().filter(|entry| entry.examination.asker == examination.asker) {
+            if let Stage::Queued = entry.stage {
                 self.next_turn += 1;
-                *turn = self.next_turn;
+                entry.turn = self.next_turn;
             }
         }
         Some(stage)
     }
 
-    /// The first in the queue that may start.
+    /// Whether an examination has all the memory for evaluations.
+    fn is_memory_taken(&self) -> bool {
+        self.examinations.values().any(|entry| entry.stage.is_running() && !entry.allotment.is_share)
+    }
+
+    /// The first in the queue that may start. Those that are cramped come first, and are under way already.
     fn next_to_start(&self) -> Option<Link> {
         let (mut under_way, mut running_for_tenants) = (BTreeMap::<&str, usize>::new(), 0);
-        for Entry { asker, stage, .. } in
-            self.examinations.values().filter(|it| !matches!(it.stage, Stage::Queued { .. }))
+        for Entry { examination: Examination { asker, .. }, stage, .. } in
+            self.examinations.values().filter(|it| !matches!(it.stage, Stage::Queued))
         {
             *under_way.entry(asker).or_default() += 1;
-            running_for_tenants += usize::from(asker != Shard::OPERATOR && !matches!(stage, Stage::Answering { .. }));
+            running_for_tenants += usize::from(asker != Shard::OPERATOR && stage.is_running());
         }
+        let (has_place, is_memory_free) = (running_for_tenants < RUNNING_FOR_TENANTS, !self.is_memory_taken());
         let may_start = |asker: &str| match under_way.get(asker).copied().unwrap_or(0) {
             own if asker == Shard::OPERATOR => own < RUNNING_FOR_OPERATOR,
-            own => own == 0 && running_for_tenants < RUNNING_FOR_TENANTS,
+            own => own == 0 && has_place,
         };
         let queued = self.examinations.iter().filter_map(|(&link, entry)| match entry.stage {
-            Stage::Queued { turn, .. } if may_start(&entry.asker) => Some((turn, link)),
+            Stage::Cramped if is_memory_free => Some((false, entry.turn, link)),
+            Stage::Queued if may_start(&entry.examination.asker) => Some((true, entry.turn, link)),
             _ => None,
         });
-        queued.min().map(|(_, link)| link)
+        queued.min().map(|(.., link)| link)
     }
 
     /// Hands a task that is queued or waiting to a job.
     fn compute(&mut self, io: &mut dyn Io, link: Link, supply: Option<Supply>) {
         let mut entry = self.examinations.remove(&link).expect("an examination that is held");
         let task = match entry.stage {
-            Stage::Queued { task, .. } => task,
+            Stage::Queued | Stage::Cramped => {
+                entry.allotment = self.capacity.allot(self.is_memory_taken());
+                let Entry { catalog, network, examination, patience, allotment, .. } = &entry;
+                Task::new(catalog.clone(), network.clone(), examination.clone(), patience.clone(), *allotment)
+            }
             Stage::Waiting(task, wait) => {
                 wait.close(io);
                 task
@@ -238,10 +263,10 @@ impl Examiner {
     /// Takes one examination as far as it can go. Returns when to look at it again.
     fn advance(&mut self, io: &mut dyn Io, link: Link) -> Instant {
         let rivals = self.rivals_of(link);
-        let Entry { at, catalog, stage, is_cancelled, claim, .. } =
+        let Entry { examination: Examination { at, .. }, catalog, stage, allotment, is_cancelled, claim, .. } =
             self.examinations.get_mut(&link).expect("an examination that is held");
         let failure = match stage {
-            Stage::Queued { .. } => return Instant::NEVER,
+            Stage::Queued | Stage::Cramped => return Instant::NEVER,
             Stage::Computing(job) => match job.finished().inspect(|_| *claim = Claim::default()) {
                 None => return Instant::NEVER,
                 Some(_) if *is_cancelled => None,
@@ -254,6 +279,10 @@ impl Examiner {
                     let stage = send_part(io, link, document);
                     self.move_on(link, stage);
                     return Instant::START;
+                }
+                Some(Yield::Ended(Err(failure))) if allotment.is_share && failure == allotment.exceeded() => {
+                    *stage = Stage::Cramped;
+                    return Instant::NEVER;
                 }
                 Some(Yield::Ended(Err(failure))) => Some(failure),
             },

@@ -48,6 +48,8 @@ pub(crate) struct Evaluated {
     pub tables: Tables,
     /// How much memory is left for the search.
     pub room: u64,
+    /// Whether that is bounded by the examination's allotment, and not by the scope's budget.
+    pub is_cramped: bool,
     /// By the name of each input of the plan: the relations of which it is the union, with their rows. Those may have further columns.
     pub origins: BTreeMap<String, Vec<(Output, Changes)>>,
 }
@@ -203,16 +205,17 @@ impl<'s> Slice<'s> {
         let for_inputs = inputs.iter().map(|(_, rows)| size(rows)).sum::<u64>().min(scope.input_bytes);
         let held = inputs.iter().map(|(_, rows)| rows.size() as u64).sum();
         let allowed = scope.budget.bytes.saturating_add(for_inputs).saturating_sub(held);
-        let budget = Budget { bytes: allowed.min(cluster.capacity.evaluation), ..scope.budget };
+        let budget = Budget { bytes: allowed.min(cluster.allotment.bytes), ..scope.budget };
+        let is_cramped = budget.bytes < allowed;
         let failure = |limit| match limit {
-            OverBudget::Bytes(_) if budget.bytes < allowed => cluster.capacity.exceeded(),
+            OverBudget::Bytes(_) if is_cramped => cluster.allotment.exceeded(),
             limit => scope.failure(limit),
         };
         let mut tables = evaluate_ranked(&plan, &inputs, budget, cluster.patience.clone()).map_err(failure)?;
         let bytes = tables.values().map(|table| table.rows.size() + size_of_val(&table.ranks[..])).sum::<usize>();
         tracing::debug!(bytes, "evaluated");
         tables.extend(inputs.into_iter().map(|(id, rows)| (id, RankedRows { rows, ranks: Vec::new() })));
-        Ok(Evaluated { plan, tables, room: budget.bytes.saturating_sub(bytes as u64), origins })
+        Ok(Evaluated { plan, tables, room: budget.bytes.saturating_sub(bytes as u64), is_cramped, origins })
     }
 }
 

@@ -27,10 +27,11 @@ use cutwater_topology::{Catalog, Network, Output, Publisher, Shard, SourceId};
 
 use crate::{
     ask::ask,
-    capacity::Capacity,
+    capacity::Allotment,
     document::Document,
     preview::{preview, preview_write},
     show::show,
+    wait::History,
     why::why,
 };
 
@@ -53,8 +54,7 @@ pub(crate) enum Supply {
     /// Under their selections' labels.
     Rows(Vec<(usize, Changes)>),
     TooManyRows,
-    /// In the order of their cuts, and under their selections' labels.
-    History(Vec<(Cut, usize, Changes)>),
+    History(History),
     /// For [`Need::RowsAt`]: the cut is within a gap, or gone.
     NoRows(Failure),
     /// In the order of the requests.
@@ -85,10 +85,10 @@ impl Task {
         network: Arc<Network>,
         Examination { asker, question, at, .. }: Examination,
         patience: Patience,
-        capacity: Capacity,
+        allotment: Allotment,
     ) -> Task {
         let exchange = Arc::<Mutex<Exchange>>::default();
-        let cluster = Cluster { network, at, patience, capacity, exchange: exchange.clone() };
+        let cluster = Cluster { network, at, patience, allotment, exchange: exchange.clone() };
         let future = async move {
             match question {
                 Question::Why(question) => why(&cluster, &catalog, question, &asker).await.map(Document::from),
@@ -133,7 +133,7 @@ pub(crate) struct Cluster {
     pub at: ExaminedCut,
     /// It ends once nobody waits for the answer, and any evaluation with it.
     pub patience: Patience,
-    pub capacity: Capacity,
+    pub allotment: Allotment,
     exchange: Arc<Mutex<Exchange>>,
 }
 
@@ -204,15 +204,14 @@ impl Cluster {
     }
 
     /// As [`Need::History`], with the place of each among those that are wanted. A few rows may lack the symbol.
-    pub async fn history(&self, wanted: &[Wanted<'_>], bytes: u64) -> Vec<(Cut, usize, Changes)> {
-        let bytes = bytes.min(self.capacity.evaluation);
+    pub async fn history(&self, wanted: &[Wanted<'_>], bytes: u64) -> Result<History, Failure> {
         if wanted.is_empty() {
-            return Vec::new();
+            return Ok(History::default());
         }
-        let Supply::History(changes) = self.wait(Need::History(self.selections(wanted.iter()), bytes)).await else {
-            unreachable!("a history was asked for")
-        };
-        changes
+        let need = Need::History(self.selections(wanted.iter()), bytes.min(self.allotment.bytes));
+        let Supply::History(history) = self.wait(need).await else { unreachable!("a history was asked for") };
+        let lacks_memory = history.is_partial && self.allotment.is_share && self.allotment.bytes < bytes;
+        if lacks_memory { Err(self.allotment.exceeded()) } else { Ok(history) }
     }
 
     /// Each is labelled with its place.

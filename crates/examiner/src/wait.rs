@@ -47,11 +47,18 @@ pub(crate) enum Wait {
 /// The latest changes that have come.
 #[derive(Default)]
 pub(crate) struct History {
-    changes: VecDeque<(Cut, usize, Changes)>,
+    /// In the order of their cuts, and under their selections' labels.
+    pub changes: VecDeque<(Cut, usize, Changes)>,
     bytes: usize,
+    /// Whether some are left out for lack of memory.
+    pub is_partial: bool,
 }
 
 impl History {
+    fn left_out() -> Supply {
+        Supply::History(History { is_partial: true, ..History::default() })
+    }
+
     /// Takes what an inlet has after its snapshot. Returns whether that has reached the cut.
     fn extend(&mut self, inlet: &mut Inlet, cut: Cut, max_bytes: u64) -> bool {
         let weight = |changes: &Changes| size_of::<(Cut, usize, Changes)>() + changes.size();
@@ -64,6 +71,7 @@ impl History {
             }
             while self.bytes as u64 > max_bytes {
                 self.bytes -= self.changes.pop_front().map_or(0, |(_, _, changes)| weight(&changes));
+                self.is_partial = true;
             }
             if delta.cut >= cut {
                 return true;
@@ -135,8 +143,9 @@ impl Wait {
         if let Wait::Rows { inlet, history, .. } = self
             && let Err(failure) = admit(inlet)
         {
-            // An explanation can do without a history.
-            return Ok(history.as_ref().map(|_| Supply::History(Vec::new())).ok_or(failure));
+            // An explanation does without a history that never fits, and says so.
+            let does_without = history.is_some() && matches!(failure, Failure::TooLarge(_));
+            return Ok(does_without.then(History::left_out).ok_or(failure));
         }
         let unavailable = |reason: &str| Ok(Err(Failure::Unavailable(reason.to_owned())));
         let lack = |may_lack, reason| Ok(if may_lack { Ok(Supply::NoRows(reason)) } else { Err(reason) });
@@ -149,9 +158,9 @@ impl Wait {
             Wait::Rows { inlet, history: Some(history), cut, max_bytes, deadline, .. } => {
                 match history.extend(inlet, *cut, *max_bytes) {
                     true if is_of_another_history(inlet, at, *cut) => unavailable("the logs were restored"),
-                    true => Ok(Ok(Supply::History(std::mem::take(&mut history.changes).into()))),
+                    true => Ok(Ok(Supply::History(std::mem::take(history)))),
                     // The snapshot is too large to get past.
-                    false if inlet.held_bytes() as u64 > *max_bytes => Ok(Ok(Supply::History(Vec::new()))),
+                    false if inlet.held_bytes() as u64 > *max_bytes => Ok(Ok(History::left_out())),
                     false if io.now() >= *deadline => unavailable("the changes up to this cut did not come in time"),
                     false => Err(inlet.poll(io).min(*deadline)),
                 }

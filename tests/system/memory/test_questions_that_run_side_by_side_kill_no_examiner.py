@@ -23,11 +23,8 @@ q(n) :- n = count : { p(_, _) }.
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(1230, match="killed nodes")), False],
-    ids=["trigger", "control"],
-)
+@pytest.mark.bug(1230)
+@pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
 def test_questions_that_run_side_by_side_kill_no_examiner(trigger):
     with limit(Cluster(FILES), "-d", 300 * 1024) as cluster:
         cluster.write("s", insert={"e": numbers(3000)})
@@ -40,3 +37,22 @@ def test_questions_that_run_side_by_side_kill_no_examiner(trigger):
                 statuses = list(pool.map(ask, range(4)))
             ends = [line for line in cluster.log().splitlines() if "a node has ended" in line]
             assert not ends, f"the questions got {statuses}, and killed nodes:\n" + "\n".join(ends)
+
+
+@pytest.mark.bug(1230)
+@pytest.mark.timeout(300)
+def test_questions_that_each_fit_alone_are_all_answered():
+    """Each takes over half of the memory that there is for evaluations."""
+    with limit(Cluster(FILES), "-d", 300 * 1024) as cluster:
+        cluster.write("s", insert={"e": numbers(3000)})
+        question = {"rules": RULES.replace("300", "100")}
+
+        def ask(asker):
+            status, answer = cluster.call(asker, "POST", "/v1/ask", question)
+            return answer["rows"] if status == 200 else answer
+
+        askers = [f"tenant:t{n}" for n in range(4)] + ["operator"] * 4
+        with ThreadPoolExecutor(len(askers)) as pool:
+            answers = list(pool.map(ask, askers))
+        assert "a node has ended" not in cluster.log()
+        assert answers == [[[2 * 100 * 3000 - 100 * 100]]] * len(askers)

@@ -175,6 +175,9 @@ impl Drawing<'_> {
         is_drawn[index] = true;
         let inner = format!("{NOTE}{indent}{}", if premises.is_empty() { "   " } else { "│  " });
         let remark = match (node.partial, node.circular.is_empty()) {
+            (true, _) if matches!(node.kind, StepKind::Missing { .. }) => {
+                format!("  {MARK}not all deletions were searched{MARK:#}")
+            }
             (true, _) => format!("  {MARK}and more{MARK:#}"),
             (false, false) => format!("  {NOTE}also needs a row above{NOTE:#}"),
             (false, true) => String::new(),

@@ -73,7 +73,7 @@ pub fn examine(catalog: Arc<Catalog>, examination: Examination, logs: &dyn Logs)
                 Supply::Rows(wanted.iter().flat_map(|(publisher, it)| select(&relations, *publisher, it)).collect())
             }
             // Only the rows at the cut are at hand.
-            Need::History(..) => Supply::History(Vec::new()),
+            Need::History(..) => Supply::History(Default::default()),
             Need::Replies(requests) => Supply::Replies(
                 requests.into_iter().map(|it| logs.call(it)).collect::<Result<_, _>>().map_err(unreadable)?,
             ),

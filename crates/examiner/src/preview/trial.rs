@@ -7,28 +7,28 @@ use cutwater_protocol::examine::Failure;
 use cutwater_topology::{ByteSize, Limits, Program};
 
 use super::one_thread;
-use crate::{capacity::Capacity, task::Cluster};
+use crate::{capacity::Allotment, task::Cluster};
 
 pub(crate) struct Trial {
     name: String,
     memory: u64,
-    capacity: Capacity,
+    allotment: Allotment,
     evaluator: DeltaRules,
 }
 
 impl Trial {
     pub fn new(cluster: &Cluster, program: &Program) -> Self {
-        Trial::within(&cluster.network.limits, cluster.patience.clone(), cluster.capacity, program)
+        Trial::within(&cluster.network.limits, cluster.patience.clone(), cluster.allotment, program)
     }
 
-    pub fn within(limits: &Limits, patience: Patience, capacity: Capacity, program: &Program) -> Self {
+    pub fn within(limits: &Limits, patience: Patience, allotment: Allotment, program: &Program) -> Self {
         let plan = if program.workers > 1 { &shorten_chains(&program.plan) } else { &*program.plan };
         let [memory, base] = [program.memory, program.work(limits)].map(|it| it.saturating_mul(program.workers.into()));
-        let evaluator = DeltaRules::with_parallelism(plan, one_thread()).with_memory(memory.min(capacity.evaluation));
+        let evaluator = DeltaRules::with_parallelism(plan, one_thread()).with_memory(memory.min(allotment.bytes));
         Trial {
             name: program.name.clone(),
             memory,
-            capacity,
+            allotment,
             evaluator: evaluator.with_work(WorkLimit { base, patience }),
         }
     }
@@ -45,9 +45,9 @@ impl Trial {
     }
 }
 
-fn failure(Trial { name, memory, capacity, .. }: &Trial, exhausted: &Exhausted) -> Failure {
-    if matches!(exhausted.cause, Cause::Memory { .. }) && capacity.evaluation < *memory {
-        return capacity.exceeded();
+fn failure(Trial { name, memory, allotment, .. }: &Trial, exhausted: &Exhausted) -> Failure {
+    if matches!(exhausted.cause, Cause::Memory { .. }) && allotment.bytes < *memory {
+        return allotment.exceeded();
     }
     let (memory, relation) = (ByteSize(*memory), &exhausted.relation);
     Failure::TooLarge(match &exhausted.cause {

@@ -4,6 +4,8 @@
 //! relation, or replaces a row by its key, does not list the rows that it deletes.
 //!
 //! The views' streams tell at which cuts they lost a row that is wanted. A fact that went at such a cut is the likeliest cause.
+//!
+//! If the memory does not do for all those changes, each pattern of a source is marked `partial`, as it may have had more facts.
 
 use std::{
     cmp::Reverse,
@@ -12,7 +14,7 @@ use std::{
 
 use cutwater_datalog::reference::owned;
 use cutwater_plan::Constant;
-use cutwater_protocol::Cut;
+use cutwater_protocol::{Cut, examine::Failure};
 use cutwater_rows::{Row, Sign};
 use cutwater_topology::{Output, Publisher};
 
@@ -48,7 +50,7 @@ pub(super) async fn find(
     lacks: &[Lack],
     tree: &mut Tree<'_>,
     (memory, public_after): (u64, Cut),
-) -> BTreeSet<Cut> {
+) -> Result<BTreeSet<Cut>, Failure> {
     let mut groups = BTreeMap::<_, Vec<&Lack>>::new();
     lacks.iter().for_each(|lack| groups.entry((lack.output, lack.tenant_column)).or_default().push(lack));
     let groups = Vec::from_iter(groups.into_values());
@@ -58,12 +60,16 @@ pub(super) async fn find(
         let mut columns = tenant_column.iter().copied().chain((0..row.len()).rev());
         Wanted { output: *output, having: columns.find_map(|column| lacks[0].symbol(column).filter(is_common)) }
     }));
-    let history = cluster.history(&wanted, MAX_BYTES.min(memory)).await;
+    let history = cluster.history(&wanted, MAX_BYTES.min(memory)).await?;
+    if history.is_partial {
+        let of_sources = lacks.iter().filter(|lack| matches!(lack.output.publisher, Publisher::Source(_)));
+        of_sources.for_each(|lack| tree.mark_partial(lack.node));
+    }
 
     let patterns = Vec::from_iter(groups.iter().map(|lacks| Patterns::new(lacks.iter().map(|lack| &*lack.row))));
     let mut deleted = BTreeMap::<(usize, &[u8]), Cut>::new();
     let counts = |(cut, group, _): &&(Cut, usize, _)| *cut > public_after || groups[*group][0].tenant_column.is_some();
-    for (cut, group, changes) in history.iter().filter(counts) {
+    for (cut, group, changes) in history.changes.iter().filter(counts) {
         for (sign, row) in changes.iter().filter(|&(_, row)| patterns[*group].matching(row).next().is_some()) {
             match sign {
                 Sign::Delete => deleted.insert((*group, row.as_bytes()), *cut),
@@ -86,5 +92,5 @@ pub(super) async fn find(
             tree.add_deleted(node, (source, relation), owned(Row::from_bytes(row)), cut);
         }
     }
-    losses
+    Ok(losses)
 }

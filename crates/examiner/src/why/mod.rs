@@ -96,7 +96,7 @@ pub(crate) async fn why(cluster: &Cluster, catalog: &Catalog, question: Why, ask
     let Explainer { mut tree, viewer, lacks, .. } = explainer;
     // A relation may have been scrubbed before a revision made it public.
     let public_after = if viewer.is_some() { revision_began(cluster, catalog) } else { Cut(0) };
-    let losses = deletions::find(cluster, &lacks, &mut tree, (memory, public_after)).await;
+    let losses = deletions::find(cluster, &lacks, &mut tree, (memory, public_after)).await?;
     let mut nodes = tree.into_nodes();
     if is_absent {
         nodes = causes::select(nodes, &losses, limit);
@@ -231,7 +231,7 @@ impl Explainer<'_> {
         scope: &Scope,
         evaluated: &Evaluated,
     ) -> Result<BTreeMap<String, Vec<Goal>>, Failure> {
-        let (work, patience) = (scope.search_work, self.cluster.patience.clone());
+        let (work, patience, allotment) = (scope.search_work, self.cluster.patience.clone(), self.cluster.allotment);
         let allowance = Allowance::new(work, evaluated.room, move || patience.times() > 0);
         let prover = Prover::new(&scope.rules, &evaluated.plan, &evaluated.tables, allowance);
         let mut prover = if self.is_absent { prover.thorough(CHOICES) } else { prover };
@@ -241,6 +241,9 @@ impl Explainer<'_> {
             match self.take_step(place, &mut prover, &goal)? {
                 Ok(false) => {}
                 Ok(true) => given.entry(goal.relation.clone()).or_default().push(goal),
+                Err(OverLimit::Memory) if evaluated.is_cramped && (goal.is_root() || allotment.is_share) => {
+                    return Err(allotment.exceeded());
+                }
                 Err(_) if !goal.is_root() => {}
                 Err(OverLimit::Work) => return Err(scope.failure(OverBudget::Work(work))),
                 Err(OverLimit::Memory) => return Err(scope.failure(OverBudget::Bytes(evaluated.room))),

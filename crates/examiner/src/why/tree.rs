@@ -132,7 +132,7 @@ impl<'n> Tree<'n> {
     pub fn add_deleted(&mut self, pattern: usize, (source, relation): (SourceId, usize), row: Vec<Constant>, cut: Cut) {
         // However full the search has left it, there is as much room again for these.
         if self.bytes >= 2 * self.max.bytes {
-            return;
+            return self.mark_partial(pattern);
         }
         let fact = self.add_fact(source, relation, row, Some(cut));
         match &mut self.nodes[pattern].step.kind {
@@ -143,6 +143,11 @@ impl<'n> Tree<'n> {
             }
             kind => kind.premises_mut().expect("a pattern of a source").push(fact),
         }
+    }
+
+    /// More facts may have matched the pattern of a source's node than it lists.
+    pub fn mark_partial(&mut self, pattern: usize) {
+        self.nodes[pattern].step.partial = true;
     }
 
     /// The programs that have goals, and from which no other that has any is downstream. There are none once the tree is full.

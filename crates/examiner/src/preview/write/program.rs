@@ -39,7 +39,7 @@ pub(super) async fn effect(
     let mut trial = Trial::new(cluster, program);
     let present = wanted.iter().map(|(input, wanted)| fit(*input, wanted.output, &loaded[wanted]));
     // Unless the examiner lacks the memory, a failure is the program's own, for all or for a tenant, and the changes are not to blame.
-    trial.step(present.collect()).map_err(|it| if it == cluster.capacity.exceeded() { it } else { Failure::InGap })?;
+    trial.step(present.collect()).map_err(|it| if it == cluster.allotment.exceeded() { it } else { Failure::InGap })?;
     drop(loaded);
     let mut outputs = BTreeMap::<_, ChangesBuilder>::new();
     for (relation, rows) in trial.step(changed.clone())? {
