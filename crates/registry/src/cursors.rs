@@ -194,10 +194,16 @@ impl Registry {
         capacity: u64,
         effects: &mut Effects,
     ) -> Reply {
-        let needs_room = size > 0 && self.is_new(id);
-        if needs_room && self.saved.of(&id.tenant) + size > quota {
+        let needs_room = |registry: &Registry| size > 0 && registry.is_new(id);
+        let exceeds_quota = |it: &Registry| needs_room(it) && it.saved.of(&id.tenant) + size > quota;
+        let exceeds_capacity = |it: &Registry| needs_room(it) && it.saved.total + size > capacity;
+        if size <= quota.min(capacity) {
+            while exceeds_quota(self) && self.drop_spare_pins(Some(&id.tenant), effects) {}
+            while !exceeds_quota(self) && exceeds_capacity(self) && self.drop_spare_pins(None, effects) {}
+        }
+        if exceeds_quota(self) {
             self.expire(id, Reply::QuotaExceeded(QuotaExceeded { quota: Quota::SavedAnswers, limit: quota }), effects)
-        } else if needs_room && self.saved.total + size > capacity {
+        } else if exceeds_capacity(self) {
             self.expire(id, Reply::Gone, effects)
         } else {
             self.grant(id, size, effects)

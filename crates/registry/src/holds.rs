@@ -5,6 +5,7 @@
 //!
 //! A diff may be released when the floor has long passed it, and its reader must be able to acknowledge it then. So its end is a *pin*:
 //! the answers there are saved like those of an acknowledged cursor, until that has come as far.
+//! The pins of the diffs before the last released one are *spare*: they go as soon as another answer needs their room.
 
 use cutwater_protocol::{
     Cut, CutRange, Epoch,
@@ -37,6 +38,12 @@ pub(super) struct Holds {
     released_diffs: Vec<Released>,
     /// The pins of the last diff that was let go.
     released_pins: Vec<Acknowledged>,
+    /// Those of the diffs before, in order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    spare_pins: Vec<Vec<Acknowledged>>,
+    /// The entries of format 12 keep none.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) keeps_spare_pins: bool,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -85,7 +92,16 @@ impl Holds {
     }
 
     pub(super) fn pins(&self) -> impl Iterator<Item = &Acknowledged> {
-        self.held.iter().flat_map(|held| &held.pins).chain(&self.released_pins)
+        self.held.iter().flat_map(|held| &held.pins).chain(&self.released_pins).chain(self.spare_pins.iter().flatten())
+    }
+
+    pub(super) fn has_spare_pins(&self) -> bool {
+        !self.spare_pins.is_empty()
+    }
+
+    /// Gives up those of the earliest diff.
+    pub(super) fn drop_spare_pins(&mut self) {
+        self.spare_pins.remove(0);
     }
 
     /// Notes a held diff, in place of those that it has been merged from or split from. The reader with the lease `is_alone`.
@@ -150,7 +166,8 @@ impl Holds {
         self.held.retain(|held| self.epoch.map(|epoch| (epoch, held.diff.through)) > Some(cursor));
         self.replaced.retain(|(diff, _)| self.epoch.map(|epoch| (epoch, diff.through)) > Some(cursor));
         let pins = self.held.iter_mut().map(|held| &mut held.pins).chain([&mut self.released_pins]);
-        pins.for_each(|pins| pins.retain(|pin| pin.cursor > cursor));
+        pins.chain(&mut self.spare_pins).for_each(|pins| pins.retain(|pin| pin.cursor > cursor));
+        self.spare_pins.retain(|pins| !pins.is_empty());
     }
 
     /// Forgets all held diffs. Readers note those again that are still too large.
@@ -166,9 +183,11 @@ impl Holds {
     }
 
     fn let_go(&mut self, goes: impl Fn(CutRange) -> bool) {
-        if let Some(last) = self.held.extract_if(.., |held| goes(held.diff)).last() {
-            self.released_pins = last.pins;
+        for held in self.held.extract_if(.., |held| goes(held.diff)) {
+            let earlier = std::mem::replace(&mut self.released_pins, held.pins);
+            self.spare_pins.extend((self.keeps_spare_pins && !earlier.is_empty()).then_some(earlier));
         }
+        self.spare_pins.drain(..(self.spare_pins.len() + 1).saturating_sub(MAX_RELEASED));
     }
 
     /// Goes on to an epoch. Returns false if that is over.

@@ -36,7 +36,7 @@ const REMEMBERED_WAITS: usize = 4;
 /// The most that a subscription, a member or a remembered change takes of a snapshot.
 const ITEM_BYTES: u64 = 640;
 /// The same for a subscription's holds and releases.
-const HOLDS_BYTES: u64 = 2048;
+const HOLDS_BYTES: u64 = 4096;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Subscriptions {
@@ -424,17 +424,21 @@ impl Registry {
             }
             (Some(subscription), action) => (subscription, action),
         };
+        let keeps_spare_pins = matches!(action, Action::NoteHeld(_));
         let (was_leased, latest) = (subscription.is_leased(now), subscription.lease);
         let (lease, acked, reply) = match action {
             Action::Hold(epoch, cut) => {
                 subscription.held = Some((epoch, cut));
                 return Reply::Done;
             }
-            Action::HoldDiff(mut hold) => {
+            Action::HoldDiff(mut hold) | Action::NoteHeld(mut hold) => {
                 subscription.adopt_earlier_holds();
                 let is_alone = latest.is_some_and(|latest| hold.lease == Some(latest.number));
                 hold.cursors.retain(|it| it.position >= subscription.complete_from);
-                return self.change_holds(&name, effects, |holds| holds.hold(hold, is_alone));
+                return self.change_holds(&name, effects, |holds| {
+                    holds.hold(hold, is_alone);
+                    holds.keeps_spare_pins |= keeps_spare_pins;
+                });
             }
             Action::NoteResnapshot { lease, .. } if latest.is_some_and(|latest| latest.number == lease) => {
                 return Reply::Done;
@@ -635,6 +639,14 @@ impl Registry {
         }
         before.difference(&after).for_each(|&(id, cursor)| self.release_cursor(id, cursor, effects));
         Reply::Done
+    }
+
+    /// Gives up some spare pins of a tenant, or else of any. Returns false if there are none.
+    pub(super) fn drop_spare_pins(&mut self, tenant: Option<&str>, effects: &mut Effects) -> bool {
+        let all = &self.subscriptions.all;
+        let mut own = tenant.map_or(all.range::<SubscriptionName, _>(..), |tenant| all.range(of_tenant(tenant)));
+        let name = own.find(|(_, it)| it.holds.has_spare_pins()).map(|(name, _)| name.clone());
+        name.map(|name| self.change_holds(&name, effects, Holds::drop_spare_pins)).is_some()
     }
 
     fn acknowledge_subscription(

@@ -1,12 +1,12 @@
-//! Deleted queries last for just as long as some subscription may replay them.
+//! Deleted queries last for just as long as some subscription may replay them, and the pins of released diffs while there is room.
 
 use std::time::{Duration, Instant};
 
 use cutwater_protocol::{
-    Position,
+    Cut, CutRange, Epoch, Position, QueryId,
     log::{
-        Command, QueryVersion, Registration,
-        subscriptions::{Action, SubscriptionCommand},
+        AnswerId, Command, QueryVersion, Registration, Reply,
+        subscriptions::{Acknowledged, Action, Hold, Release, SubscriptionCommand},
     },
 };
 use cutwater_registry::Registry;
@@ -80,4 +80,34 @@ fn a_recovery_reports_no_deleted_query() {
     log.subscribe("a", "q");
     log.delete("q");
     assert_eq!(log.0.bind_views(log.1, |_, _| None), (1, vec![("t".into(), "kept".into())]));
+}
+
+/// Bug 1271.
+#[test]
+fn the_answers_of_earlier_released_diffs_give_way_to_any_other() {
+    for (quota, capacity, kept) in [(400, 400, [true; 3]), (300, 400, [false, true, true]), (400, 200, [false, false, true])] {
+        let (mut log, epoch) = (Log::default(), Epoch { began: 1, nonce: 1 });
+        log.register("q");
+        let query = QueryId(log.1.0);
+        log.subscribe("a", "q");
+        log.subscribe("b", "q");
+        let answer = |cut| AnswerId { tenant: "t".into(), query, epoch, cut: Cut(cut) };
+        let grant = |cut| Command::GrantAnswer { answer: answer(cut), size: 100, quota, capacity };
+        let (position, behind) = (log.1, Default::default());
+        let at = |cut| Acknowledged { cursor: (epoch, Cut(cut)), position, time: 0, unchanged_since: Cut(cut), behind };
+        let mut apply = |name: &str, action| {
+            let command = SubscriptionCommand { name: ("t".into(), name.into()), action, now: 0, quotas: (10, 10) };
+            assert_eq!(log.0.apply(Command::Subscription(command), &mut log.1, &mut Effects::default()), Reply::Done);
+        };
+        for cut in [10, 20, 30] {
+            let diff = CutRange { after: Cut(cut - 1), through: Cut(cut) };
+            apply("a", Action::NoteHeld(Hold { epoch, diff, passed_since: diff.after, lease: None, cursors: vec![at(cut)] }));
+            apply("a", Action::ReleaseOnly(Release { epoch, after: None, through: diff.through }));
+        }
+        apply("b", Action::Acknowledge(Some(at(40)), None));
+        for cut in [10, 20, 30, 40] {
+            assert_eq!(log.0.apply(grant(cut), &mut log.1, &mut Effects::default()), Reply::Saving(0));
+        }
+        assert_eq!([10, 20, 30].map(|cut| log.0.bytes_to_come(&answer(cut)).is_some()), kept);
+    }
 }

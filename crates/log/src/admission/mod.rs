@@ -280,7 +280,7 @@ fn space_needed(request: &Request, registry: Option<&Registry>) -> Option<u64> {
         }
         Request::Change(Command::Subscription(SubscriptionCommand {
             name,
-            action: Action::AcknowledgeCursor { .. } | Action::HoldDiff(_),
+            action: Action::AcknowledgeCursor { .. } | Action::NoteHeld(_),
             ..
         })) => Some((request.size() + MEMBER_BYTES * registry.map_or(0, |registry| registry.members_of(name))) as u64),
         Request::Change(Command::GrantAnswer { size, quota, .. }) if *size == 0 || size > quota => None,

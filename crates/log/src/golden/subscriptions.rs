@@ -107,6 +107,10 @@ pub(super) fn commands(format: u32) -> Vec<Command> {
         commands.push(Command::Claim { tenant: "acme".into(), epoch: EPOCH, cut: Cut(9450) });
         commands.push(on("kept", Action::BeginSeries(26)));
         commands.push(on("kept", Action::ReleaseOnly(Release { epoch: EPOCH, after: None, through: Cut(9101) })));
+        let (diff, cursors) = (CutRange { after: Cut(9600), through: Cut(9601) }, vec![Acknowledged { cursor: (EPOCH, Cut(9601)), ..acked }]);
+        let hold = Hold { epoch: EPOCH, diff, passed_since: Cut(9600), lease: None, cursors };
+        commands.push(on("kept", Action::NoteHeld(hold)));
+        commands.push(on("kept", Action::ReleaseOnly(Release { epoch: EPOCH, after: None, through: Cut(9601) })));
     }
     commands
 }

@@ -72,7 +72,7 @@ pub enum Action {
         /// Random, so that a retry is recognised.
         attempt: u64,
     },
-    /// As [`Action::HoldDiff`] for all diffs up to a cut, in the logs of formats 10 and 11.
+    /// As [`Action::NoteHeld`] for all diffs up to a cut, in the logs of formats 10 and 11.
     Hold(Epoch, Cut),
     /// As [`Action::ReleaseDiff`] for all diffs up to a cut, in the logs of formats 10 and 11.
     Release(Epoch, Cut),
@@ -101,7 +101,7 @@ pub enum Action {
         /// The number of the sink's lease.
         lease: u64,
     },
-    /// Notes that a reader is held at a diff: a `Done` reply.
+    /// As [`Action::NoteHeld`], in the logs of format 12, where a release takes the pins of the diff before.
     HoldDiff(Hold),
     /// As [`Action::ReleaseOnly`], and with the diff all that lies within its cuts, in the logs of format 12.
     ReleaseDiff(Release),
@@ -111,6 +111,8 @@ pub enum Action {
     BeginSeries(u64),
     /// Lets a diff go, whatever its size: a `Done` reply.
     ReleaseOnly(Release),
+    /// Notes that a reader is held at a diff: a `Done` reply.
+    NoteHeld(Hold),
 }
 
 /// A diff that a reader is held at.

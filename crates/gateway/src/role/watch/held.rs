@@ -40,7 +40,7 @@ impl WatchState {
         let own = reader.last_cut.filter(|&cut| cut < cuts.follower.floor());
         let cursors = own.into_iter().chain([diff.through]).filter_map(pin).collect();
         let hold = Hold { epoch: cuts.epoch(), diff, passed_since, lease: reader.lease, cursors };
-        let request = calls::change_subscription(reader.name.clone(), Action::HoldDiff(hold));
+        let request = calls::change_subscription(reader.name.clone(), Action::NoteHeld(hold));
         reader.held = Some((diff, rows));
         context.shared.call(context.io, self.request_id, Purpose::Held(diff), request);
         self.open(context.shared);
