@@ -6,6 +6,8 @@
 //! The floor waits for the *upper*: the first pin that is not archived, or else the seal. No tenant may stop the floor of all for longer
 //! than `Limits::tenant_lag`, so a pin that has waited that long for its own tenant is archived late. Half way there, the tenant's
 //! rows at an acknowledged cut are kept, so that this does not depend on the evaluators' disks.
+//!
+//! A tenant that is behind holds the seal back too. So the time of its acks runs from when it fell behind, and they are due half way.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -34,6 +36,8 @@ const STALL: Duration = Duration::from_secs(1);
 const KEEP_TIMEOUT: Duration = Duration::from_secs(30);
 /// An answer is sent again if the registry's stream has not told of it after so long.
 const RESEND: Duration = Duration::from_secs(10);
+/// The tenants that are behind are surveyed so many times within `Limits::tenant_lag`.
+const SURVEYS: u32 = 32;
 
 #[derive(Default)]
 pub(crate) struct Archiver {
@@ -49,19 +53,38 @@ pub(crate) struct Archiver {
     /// Those that the registry has taken, and when.
     sent: BTreeMap<Pin, Instant>,
     stalled: BTreeSet<TenantId>,
+    /// The time of the last survey, and the cut that had been ingested then.
+    surveyed: Option<(Instant, Cut)>,
+    /// The acks of the tenants that it found behind, and since when each has been.
+    behind: BTreeMap<Pin, Instant>,
     /// The seal at the last review, and whether any pin was awaited then.
     reviewed: (Cut, bool),
 }
 
 impl Archiver {
-    /// Takes pins that are due, which it may have already.
-    pub(crate) fn add(&mut self, now: Instant, pins: Vec<Pin>) {
+    /// Takes pins that are due, which it may have already. They have waited for their tenants `since` then.
+    pub(crate) fn add(&mut self, since: Instant, pins: impl IntoIterator<Item = Pin>) {
         for pin in pins {
             self.due.entry(pin).or_insert_with(|| {
                 self.awaited.insert(pin);
                 self.queued.insert(pin);
-                now
+                since
             });
+        }
+    }
+
+    /// Finds the acks of the tenants that have not come to the cut of the last survey. Those that are still there after half of the `limit` are due.
+    fn survey(&mut self, now: Instant, limit: Duration, tenants: &mut Tenants) {
+        if self.surveyed.is_some_and(|(then, _)| now - then < limit / SURVEYS) {
+            return;
+        }
+        let ingested = tenants.backlog.slowest().0.unwrap_or_default();
+        let Some((then, cut)) = self.surveyed.replace((now, ingested)) else { return };
+        let earlier = std::mem::take(&mut self.behind);
+        for pin in tenants.acks_of_those_behind(cut) {
+            let since = earlier.get(&pin).copied().unwrap_or(then);
+            self.behind.insert(pin, since);
+            self.add(since, (now - since >= limit / 2).then_some(pin));
         }
     }
 
@@ -84,6 +107,7 @@ impl Archiver {
     ) -> io::Result<Cut> {
         let waits = tenants.review_waits();
         self.add(now, waits);
+        self.survey(now, limit, tenants);
         self.sent.retain(|_, at| now - *at < RESEND);
         let slow = self.reading.iter().filter(|&(_, &since)| now - since >= STALL).map(|(pin, _)| pin.tenant);
         self.stalled = slow.filter(|&id| tenants.get(id).is_some_and(Tenant::owes_an_answer)).collect();

@@ -350,7 +350,7 @@ impl QueryEvaluator {
             Service::Log if link.dialed => self.registry_client.handle(io, link, event)?,
             Service::Transfer => self.twins.handle(io, link, event)?,
             Service::Report if link.dialed => _ = self.reporter.handle(io, link, &event)?,
-            Service::Watch => self.watches.handle(link, event, &mut self.tenants)?,
+            Service::Watch => self.watches.handle(io.now(), link, event, &mut self.tenants)?,
             _ => io.close(link),
         }
         Ok(())

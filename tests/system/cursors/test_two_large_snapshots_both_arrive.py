@@ -44,11 +44,8 @@ def read_snapshot(cluster, query, results):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(1046, match="has its snapshot")), False],
-    ids=["trigger", "control"],
-)
+@pytest.mark.bug(1046)
+@pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
 def test_two_large_snapshots_both_arrive(trigger):
     rows = 20_000 if trigger else 14_000
     with Cluster(FILES) as cluster:

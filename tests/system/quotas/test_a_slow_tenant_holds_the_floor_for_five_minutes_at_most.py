@@ -26,11 +26,8 @@ a(id, l, port) :- vm(_, "prod", id, g), link(_, g, l, h), rule(_, h, port), matc
 
 @pytest.mark.slow
 @pytest.mark.timeout(600)
-@pytest.mark.parametrize(
-    "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(1053, match="after seven minutes")), False],
-    ids=["trigger", "control"],
-)
+@pytest.mark.bug(1053)
+@pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
 def test_a_slow_tenant_holds_the_floor_for_five_minutes_at_most(trigger):
     with Cluster(FILES, "--retention", "10s", "--replicas", 1) as cluster:
         cluster.register("t", "dear", DEAR)

@@ -233,13 +233,7 @@ impl Tenants {
             return;
         }
         self.backlog.sealed = seal;
-        let mut due = Vec::new();
-        for (&tenant, Tenant { queries, .. }) in &self.tenants {
-            for (&query, state) in queries {
-                let acks = state.unsaved().filter(|&acked| acked < seal);
-                due.extend(acks.map(|cut| Pin { cut, tenant, kind: PinKind::Ack, query }));
-            }
-        }
+        let due = self.tenants.values().flat_map(|tenant| tenant.acks_before(seal)).collect();
         self.events.push(TenantEvent::PinsDue(due));
     }
 

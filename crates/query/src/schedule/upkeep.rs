@@ -94,6 +94,19 @@ impl Tenants {
         due
     }
 
+    /// The unsaved acks up to a cut, of the tenants that have yet to come there.
+    pub(crate) fn acks_of_those_behind(&mut self, cut: Cut) -> Vec<Pin> {
+        let mut acks = Vec::new();
+        for id in BTreeSet::from_iter(self.active()) {
+            let Some(tenant) = self.tenants.get_mut(&id) else { continue };
+            tenant.catch_up(&self.backlog);
+            if tenant.cut < cut {
+                acks.extend(tenant.acks_before(cut.next()));
+            }
+        }
+        acks
+    }
+
     /// The first wait whose answers are to be tried again once the floor has come there.
     pub(crate) fn first_wait_without_room(&self) -> Cut {
         self.upkeep

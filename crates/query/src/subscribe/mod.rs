@@ -52,6 +52,8 @@ const STEPS_PER_POLL: usize = 256;
 const QUERIES_PER_POLL: usize = 1024;
 /// The same for all watches of a link.
 const EFFORT_PER_POLL: usize = 2 * QUERIES_PER_POLL;
+/// A reader that has taken none of its rows for so long counts as stalled. A slow one takes them in bursts, as its socket drains.
+const STALL: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Watches {
@@ -83,7 +85,7 @@ impl Watches {
     }
 
     /// Takes an event on a link of `Service::Watch`.
-    pub(crate) fn handle(&mut self, link: Link, event: Event, tenants: &mut Tenants) -> Result<(), Fatal> {
+    pub(crate) fn handle(&mut self, now: Instant, link: Link, event: Event, tenants: &mut Tenants) -> Result<(), Fatal> {
         let Event::Received(message) = event else {
             let keys = self.pending.keys().chain(self.watches.keys()).copied();
             let keys: BTreeSet<_> = keys.filter(|key| key.link == link.serial).collect();
@@ -100,13 +102,13 @@ impl Watches {
             Request::Probe => self.probes.push(link),
             Request::Subscribe(id, subscription) => self.defer(key(id), subscription.known, subscription),
             Request::Cancel(id) => self.remove(key(id), tenants),
-            Request::Credit(id, bytes) => self.add_credit(key(id), bytes as isize),
-            Request::Recall(id, bytes) => self.add_credit(key(id), -(bytes as isize)),
+            Request::Credit(id, bytes) => self.add_credit(now, key(id), bytes as isize),
+            Request::Recall(id, bytes) => self.add_credit(now, key(id), -(bytes as isize)),
         }
         Ok(())
     }
 
-    fn add_credit(&mut self, key: WatchKey, bytes: isize) {
+    fn add_credit(&mut self, now: Instant, key: WatchKey, bytes: isize) {
         // It is for pieces of the gateway's previous subscription, which this one's first credit has left out.
         if let Some((_, subscription)) = self.pending.get_mut(&key) {
             subscription.credit += bytes;
@@ -114,6 +116,9 @@ impl Watches {
         let Some(watch) = self.watches.get_mut(&key) else { return };
         let was_spent = watch.credit <= 0;
         watch.credit += bytes;
+        if bytes > 0 && watch.holds_since.is_some() {
+            watch.taken_at = Some(now);
+        }
         if was_spent {
             self.schedule(key);
         }
@@ -176,7 +181,7 @@ impl Watches {
         if let Some(result) = result {
             watch.receive(result.cut, result.parts);
             if watch.held().iter().map(|rows| rows.size()).sum::<usize>() > PIECE_BYTES {
-                watch.holds_since = Some(now);
+                (watch.holds_since, watch.taken_at) = (Some(now), None);
                 self.holders.entry(watch.tenant).or_default().insert((now, key));
                 self.grown.insert(watch.tenant);
             }
@@ -257,7 +262,7 @@ impl Watches {
     ) -> io::Result<Instant> {
         let mut deadline = self.validate(io, origin, lineage, tenants)?;
         for tenant in std::mem::take(&mut self.grown) {
-            for key in self.to_evict(tenant, tenants) {
+            for key in self.to_evict(io.now(), tenant, tenants) {
                 self.end(io, key, EndReason::Stalled, tenants);
             }
         }
@@ -387,15 +392,17 @@ impl Watches {
     }
 
     /// The watches to evict so that the rest of a tenant's hold at most half its quota of memory. The newest is never
-    /// evicted.
-    fn to_evict(&self, tenant: TenantId, tenants: &Tenants) -> Vec<WatchKey> {
+    /// evicted. The oldest that is being read is spared too, or readers that come back would evict each other for ever.
+    fn to_evict(&self, now: Instant, tenant: TenantId, tenants: &Tenants) -> Vec<WatchKey> {
         let Some((holders, tenant)) = self.holders.get(&tenant).zip(tenants.get(tenant)) else { return Vec::new() };
         let limit = tenant.quotas.memory as usize / 2;
         // Rows that several watches share count once.
         let mut counted = HashSet::new();
         let mut bytes = 0;
         let mut over = Vec::new();
-        for &(_, key) in holders.iter().rev() {
+        let is_read = |key: &WatchKey| self.watches[key].taken_at.is_some_and(|then| now - then < STALL);
+        let spared = holders.iter().map(|&(_, key)| key).find(is_read);
+        for &(_, key) in holders.iter().rev().filter(|&&(_, key)| Some(key) != spared) {
             let held = self.watches[&key].held();
             let own: Vec<_> = held.iter().filter(|rows| !counted.contains(&Arc::as_ptr(rows))).collect();
             let with_own = bytes + own.iter().map(|rows| rows.size()).sum::<usize>();

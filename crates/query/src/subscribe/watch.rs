@@ -48,6 +48,8 @@ pub(crate) struct Watch {
     pub(crate) read_cut: Option<Cut>,
     /// Since when it has held more than a piece of rows in memory.
     pub(crate) holds_since: Option<Instant>,
+    /// When its reader last took some of those.
+    pub(super) taken_at: Option<Instant>,
     /// The subscriber has the answers at this cut.
     cut: Cut,
     next_diffs: NextDiffs,
@@ -182,6 +184,7 @@ impl Watch {
             is_listed: false,
             read_cut: None,
             holds_since: None,
+            taken_at: None,
             cut: Cut(0),
             next_diffs: NextDiffs::new(queries.len()),
             is_stale: true,

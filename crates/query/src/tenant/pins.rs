@@ -67,6 +67,12 @@ impl Tenant {
         all.map(move |(cut, kind)| Pin { cut, tenant: self.id, kind, query })
     }
 
+    /// Its acks before a cut whose answers the registry lacks.
+    pub(crate) fn acks_before(&self, end: Cut) -> impl Iterator<Item = Pin> {
+        let acks = self.queries.iter().flat_map(|(&query, state)| state.unsaved().map(move |cut| (cut, query)));
+        acks.filter(move |&(cut, _)| cut < end).map(|(cut, query)| Pin { cut, tenant: self.id, kind: PinKind::Ack, query })
+    }
+
     /// Whether the registry is still to get a pin's answer.
     pub(crate) fn is_unarchived(&self, Pin { cut, kind, query: id, .. }: Pin, floor: Cut) -> bool {
         self.queries.get(&id).is_some_and(|query| match kind {

@@ -311,6 +311,27 @@ fn unread_snapshots_are_shared_and_the_oldest_go_when_they_outgrow_the_budget() 
     assert_eq!(ends, [["Stalled"; 3], ["snapshot"; 3], ["snapshot"; 3]].concat());
 }
 
+/// Bug 1046.
+#[test]
+fn the_oldest_snapshot_that_is_being_read_outlasts_newer_ones_until_it_stalls() {
+    for (pause, first) in [(Duration::ZERO, "snapshot"), (Duration::from_secs(60), "Stalled")] {
+        let mut harness = Harness::with_quotas(8, Quotas { memory: 5 << 20, ..Quotas::default() });
+        let query = harness.register("ann", "links(_, x)");
+        harness.write(LINKS, &bulk('+', "ann", 0));
+        let mut slow = Vec::new();
+        for version in 0..4 {
+            harness.write(LINKS, &format!("+ann:v{version}")).cut().settle();
+            let watch = *slow.push_mut(harness.watch("ann", &[query], Start::Answer));
+            harness.set_reading(watch, false);
+            harness.settle().set_reading(watch, false);
+            harness.settle().world.run_for(pause);
+        }
+        slow.iter().for_each(|&watch| harness.set_reading(watch, true));
+        let ends = slow.iter().map(|&watch| harness.settle().lines(watch)[1].split(' ').next().unwrap().to_owned());
+        assert_eq!(Vec::from_iter(ends), [first, "Stalled", "snapshot", "snapshot"]);
+    }
+}
+
 #[test]
 fn long_tasks_do_not_keep_a_new_query_from_starting() {
     let mut harness = Harness::new(9);

@@ -383,6 +383,14 @@ fn the_answer_of_a_tenant_that_is_far_behind_outlasts_the_disks_of_both_copies()
     assert!(cluster.saved(cut).is_some_and(|bytes| bytes.ends_with(b"old") && bytes.len() == 5));
 }
 
+/// Bug 1053.
+#[test]
+fn a_tenant_that_is_far_behind_its_cursor_holds_the_floor_for_one_tenant_lag() {
+    let (mut cluster, cut) = with_a_tenant_behind_its_cursor();
+    cluster.world.run_for(Limits::default().tenant_lag + 10 * RETENTION);
+    assert!(cluster.status().floor > cut.next() && cluster.saved(cut).is_some());
+}
+
 /// Runs for so long. Once a copy has kept its tenant's rows, its jobs do not end, so that nothing is saved from those.
 fn run_with_endless_evaluations(cluster: &mut Cluster, mut left: Duration) {
     let (step, mut without_rows) = (Duration::from_millis(50), Vec::from_iter(cluster.evaluators.iter().copied()));
