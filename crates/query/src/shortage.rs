@@ -6,7 +6,8 @@
 //!
 //! A process that finds several *starts late*: at the latest cut, where a write may have undone the cause. The cuts between the floor
 //! and there are like those whose diffs have gone to the quota `history`. A cursor among them is [recomputed](crate::recompute), and
-//! goes on with one merged diff. The registry is told of them, so that a failure there takes back no later cut.
+//! goes on with one merged diff. The registry is told of them, so that a failure there takes back no later cut. The operator's
+//! evaluator still reads their gaps, as its readers go on within those.
 
 use std::{io, time::Duration};
 

@@ -32,11 +32,7 @@ WATCH, BAD = "/v1/watch?queries=q&partial=ok", {"e": [["cy", 2**62]]}
 @pytest.mark.slow
 @pytest.mark.bug(1204)
 @pytest.mark.timeout(300)
-@pytest.mark.parametrize(
-    "trigger",
-    [pytest.param(True, marks=pytest.mark.known_issue(1204, match="the acknowledged cursor gets 410")), False],
-    ids=["trigger", "control"],
-)
+@pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
 def test_a_partial_cursor_outlasts_a_late_start(trigger, monkeypatch):
     monkeypatch.setenv("RUST_BACKTRACE", "0")
     with limit(Cluster(FILES), "-d", 512 * 1024) as cluster:

@@ -69,6 +69,8 @@ pub(crate) struct Backlog {
     pub(crate) views: HashMap<ViewId, Option<Cut>>,
     /// The gaps of each view that has any which a tenant has yet to pass.
     pub(crate) gaps: BTreeMap<ViewId, StreamGaps>,
+    /// For the operator, those within the cuts that a late start has passed over.
+    pub(crate) passed_gaps: BTreeMap<ViewId, StreamGaps>,
     pub(crate) public_views: BTreeMap<ViewId, PublicBacklog>,
     pub(crate) interests: Interests,
     recent_bytes: usize,
@@ -108,6 +110,7 @@ impl Backlog {
             sealed: Cut(0),
             views: HashMap::default(),
             gaps: BTreeMap::new(),
+            passed_gaps: BTreeMap::new(),
             public_views: BTreeMap::new(),
             interests: Interests::default(),
             recent_bytes: limits.spool_bytes / RECENT_SHARE,

@@ -1,7 +1,7 @@
 //! What ingestion returns, and what it may see of how that has been applied.
 
 use cutwater_history::History;
-use cutwater_protocol::{Cut, Epoch, Marks};
+use cutwater_protocol::{Cut, Epoch, Marks, StreamGaps};
 use cutwater_stream::Delta;
 use cutwater_tenant::{Basis, Published};
 use cutwater_topology::{Revision, RevisionId, ViewId};
@@ -25,6 +25,8 @@ pub(crate) enum Ingested {
     View(ViewId, Cut, ViewUpdate),
     /// Which gaps a view is in from a cut on. Tenants must not be stepped between its rows and this.
     Gap { view: ViewId, cut: Cut, marks: Marks },
+    /// A view's gaps within the cuts that a late start has passed over. They precede its snapshot.
+    PassedGaps(ViewId, StreamGaps),
     /// A view has been removed, and holds back no tenant any more.
     ViewEnded(ViewId),
 }

@@ -14,6 +14,7 @@
 mod difference;
 mod event;
 mod input;
+mod passed;
 mod past;
 mod positions;
 mod relays;
@@ -82,7 +83,7 @@ enum Step {
 impl InputStreams {
     pub(crate) fn new(catalog: Arc<Catalog>, me: NodeId, shard: Shard, resume: Option<Resume>) -> Self {
         let start = resume.as_ref().map(|resume| (resume.epoch, resume.cut));
-        let reader = Reader { catalog, me, shard, late_start: None };
+        let reader = Reader { catalog, me, shard, passed_over: None };
         InputStreams {
             registry: InputStream::new(Inlet::resuming(reader.registry(), start)),
             resume,
@@ -329,7 +330,7 @@ impl InputStreams {
         let basis = if has_risen || resumes { Basis::Passed } else { Basis::Merged };
         let first_cut = self.resume.as_ref().map_or(earliest, |resume| resume.first_cut);
         self.origin = Some(Origin { epoch, cut, first_cut, is_late: earliest < cut, basis });
-        self.reader.late_start = self.is_late.then_some(cut);
+        self.reader.passed_over = self.is_late.then_some(earliest..cut);
         Ok(Step::Follow(cut))
     }
 

@@ -9,7 +9,7 @@
 //!
 //! So tenants see an ordinary cut. A view that is removed loses its rows in the same way.
 
-use std::{io, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
 use cutwater_log_client::registry;
 use cutwater_protocol::{Cut, Epoch, Lineage, Marks};
@@ -23,6 +23,7 @@ use super::{
     difference::{Difference, GAINED, LOST},
     event::{Applied, Ingested, ViewUpdate},
     input::{InputStream, ROUND_BYTES, size, tally_for_snapshot},
+    passed::PassedGaps,
 };
 use crate::{
     backlog::{Owner, partition_by_tenant},
@@ -39,8 +40,8 @@ pub(super) struct Reader {
     pub(super) catalog: Arc<Catalog>,
     pub(super) me: NodeId,
     pub(super) shard: Shard,
-    /// The cut at which it has started, if it has for a [shortage](crate::shortage) of memory.
-    pub(super) late_start: Option<Cut>,
+    /// The cuts up to its start, if that is late for a [shortage](crate::shortage) of memory.
+    pub(super) passed_over: Option<Range<Cut>>,
 }
 
 impl Reader {
@@ -85,6 +86,14 @@ impl Reader {
         };
         Ok(open(inputs).scoped(&scopes))
     }
+
+    /// An inlet that has the same gaps, and no rows.
+    pub(super) fn inlet_of_gaps(&self, owner: Owner, from: &[Output], open: impl FnOnce(Vec<Input>) -> Inlet) -> Result<Inlet, Fatal> {
+        self.inlet((owner, 0), &labelled(from), |mut inputs| {
+            inputs.iter_mut().for_each(|input| input.selections.clear());
+            open(inputs)
+        })
+    }
 }
 
 pub(super) fn revision_is_gone() -> Fatal {
@@ -106,6 +115,8 @@ pub(super) struct ViewStream {
     stream: InputStream,
     /// At a late start, what has come of its snapshot. The rows that were too many for the memory may come and go in that.
     snapshot: Option<SpillingTally>,
+    /// At a late start of the operator's evaluator, its earlier gaps. The snapshot waits for those.
+    passed: Option<Box<PassedGaps>>,
     /// A large delta that is being prepared on another thread.
     preparing: Option<Job<io::Result<(Cut, ViewUpdate)>>>,
     /// For the next revision that changes it.
@@ -127,7 +138,10 @@ impl ViewStream {
         let found = views.get(&view).ok_or_else(revision_is_gone)?;
         let (owner, width, from) = (reader.owner(found.audience), found.columns.len(), found.from.clone());
         let inlet = reader.inlet((owner, width), &labelled(&from), |inputs| Inlet::pinned(inputs, (epoch, since)))?;
-        let snapshot = (reader.late_start == Some(since)).then(|| tally_for_snapshot(views.iter().count().max(1)));
+        let is_late = reader.passed_over.as_ref().is_some_and(|cuts| cuts.end == since);
+        let passed = is_late && reader.shard == Shard::Operator;
+        let passed = passed.then(|| PassedGaps::new(reader, revisions, view, (owner, epoch)).into());
+        let snapshot = is_late.then(|| tally_for_snapshot(views.iter().count().max(1)));
         let stream = InputStream::new(if snapshot.is_some() { inlet.taken_early() } else { inlet });
         let mut opened = ViewStream {
             view,
@@ -139,6 +153,7 @@ impl ViewStream {
             first_marks: None,
             stream,
             snapshot,
+            passed,
             preparing: None,
             difference: None,
             carried: None,
@@ -149,6 +164,7 @@ impl ViewStream {
 
     pub(super) fn close(mut self, io: &mut dyn Io) {
         self.drop_difference(io);
+        self.passed.iter_mut().for_each(|passed| passed.close(io));
         self.stream.inlet.close(io);
     }
 
@@ -193,14 +209,16 @@ impl ViewStream {
         Ok(())
     }
 
-    /// Its own stream, and that of its difference.
+    /// Its own stream, and those of its difference and its earlier gaps.
     pub(super) fn streams(&mut self) -> impl Iterator<Item = &mut InputStream> {
         let own = (!self.from.is_empty()).then_some(&mut self.stream);
-        own.into_iter().chain(self.difference.as_mut().map(|difference| &mut difference.stream))
+        let passed = self.passed.as_mut().and_then(|passed| passed.stream.as_mut());
+        own.into_iter().chain(passed).chain(self.difference.as_mut().map(|difference| &mut difference.stream))
     }
 
     pub(super) fn owns(&self, link: Link) -> bool {
-        self.stream.inlet.owns(link) || self.difference.as_ref().is_some_and(|it| it.stream.inlet.owns(link))
+        let others = self.difference.iter().map(|it| &it.stream).chain(self.passed.iter().flat_map(|it| &it.stream));
+        others.chain([&self.stream]).any(|stream| stream.inlet.owns(link))
     }
 
     /// Takes an event on one of its links. A difference that has fallen behind the floor starts again.
@@ -212,6 +230,9 @@ impl ViewStream {
         link: Link,
         event: Event,
     ) -> Result<(), Fatal> {
+        if let Some(passed) = self.passed.as_mut().filter(|it| it.stream.iter().any(|it| it.inlet.owns(link))) {
+            return passed.handle(io, link, event);
+        }
         let Some(difference) = self.difference.as_mut().filter(|it| it.stream.inlet.owns(link)) else {
             return self.stream.handle(io, link, event);
         };
@@ -226,6 +247,9 @@ impl ViewStream {
 
     /// Whether [`ViewStream::ingest`] may find more.
     pub(super) fn has_more(&self, applied: Applied) -> bool {
+        if let Some(passed) = &self.passed {
+            return passed.has_more();
+        }
         let limit = self.limit(applied);
         let has_own = self.preparing.is_none() && !self.from.is_empty() && self.stream.has_more(limit);
         !self.is_paused(applied) && (has_own || self.difference.as_ref().is_some_and(|it| it.has_more(limit)))
@@ -253,6 +277,11 @@ impl ViewStream {
         // No tenant is ahead of the registry, so this check precedes every cut that is served.
         self.stream.inlet.check_against(self.epoch, registry.lineage())?;
         let mut events = Vec::new();
+        if let Some(passed) = &mut self.passed {
+            let Some(gaps) = passed.advance(io, reader, registry.floor())? else { return Ok(events) };
+            self.passed = None;
+            events.push(Ingested::PassedGaps(self.view, gaps));
+        }
         if self.is_paused(applied) {
             return Ok(events);
         }

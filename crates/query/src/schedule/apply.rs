@@ -42,6 +42,7 @@ impl Tenants {
             Ingested::ViewOpened { view, is_public } => self.backlog.add_view(view, is_public),
             Ingested::View(view, cut, update) => self.ingest_view(view, cut, update),
             Ingested::Gap { view, cut, marks } => self.mark_view(view, cut, &marks),
+            Ingested::PassedGaps(view, gaps) => _ = self.backlog.passed_gaps.insert(view, gaps),
             Ingested::ViewEnded(view) => self.end_view(view),
         }
     }

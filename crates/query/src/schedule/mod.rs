@@ -259,7 +259,7 @@ impl Tenants {
     ) -> Poll<Result<Vec<Changes>, usize>> {
         // It goes by the tenant's gaps, though a fork or the other copy may have served that cut.
         let (reached, tenant) = (self.cut(id), &self.tenants[&id]);
-        if reached < cut && tenant.is_operator() && !queries.is_empty() {
+        if reached < cut.max(self.history.start) && tenant.is_operator() && !queries.is_empty() {
             return Poll::Pending;
         }
         // Queries are evaluated together if they lack the same tenants.

@@ -63,6 +63,7 @@ impl Tenant {
         self.lists = input.lists;
         self.finish_pages(input.cut, input.pages, events);
         self.record(usize::MAX, &mut output.diffs, history, events);
+        self.take_passed_gaps(output.reached, history.start, backlog);
         let has_skipped = matches!(input.mode, Mode::Skip(..));
         let verdicts = input.mode.switch().map(|switch| switch.verdicts.clone()).unwrap_or_default();
         if let Mode::Skip(_, Some(switch)) | Mode::Switch(switch) = input.mode {

@@ -67,6 +67,11 @@ impl Suspensions {
         if let Tenancy::Apart(_, column) = **self.tenancies.get(&query)? { Some(column) } else { None }
     }
 
+    /// What the marks of its views mean to a query.
+    fn marks_of(&self, query: QueryId, marks: Marks) -> Marks {
+        if marks == Marks::default() || self.column(query).is_some() { marks } else { Marks::All }
+    }
+
     /// What is to be said of a query, if it does not.
     pub(super) fn mixing(&self, query: QueryId) -> Option<&str> {
         match &**self.tenancies.get(&query)? {
@@ -214,11 +219,30 @@ impl Tenant {
             let Some(state) = self.views.get(view).filter(|_| marks != Marks::default()) else { continue };
             for &(_, id) in state.readers.iter().filter(|&&(start, _)| start <= cut) {
                 let others = marked.remove(&id).unwrap_or_default();
-                let goes_on = self.suspensions.column(id).is_some();
-                marked.insert(id, if goes_on { others.union(marks.clone()) } else { Marks::All });
+                marked.insert(id, self.suspensions.marks_of(id, others.union(marks.clone())));
             }
         }
         marked
+    }
+
+    /// Gives the queries that a task has started at a late start the gaps that their views have had before.
+    pub(super) fn take_passed_gaps(&mut self, reached: Cut, start: Cut, backlog: &Backlog) {
+        if backlog.passed_gaps.is_empty() || reached < start {
+            return;
+        }
+        for (&(_, id), compiled) in self.unstarted.range(..(start.next(), QueryId(0))) {
+            let of_views = Vec::from_iter(compiled.views.iter().filter_map(|view| backlog.passed_gaps.get(view)));
+            let next_bound = |&cut: &Cut| of_views.iter().filter_map(|gaps| gaps.next_bound(cut)).min();
+            let mut own = StreamGaps::default();
+            for cut in std::iter::successors(Some(self.queries[&id].first_cut), next_bound) {
+                let marks = of_views.iter().map(|gaps| gaps.at(cut)).fold(Marks::default(), Marks::union);
+                own.set(cut, &self.suspensions.marks_of(id, marks_for(&self.name, marks)));
+            }
+            // A fork may have them from its tenant.
+            if !own.is_empty() {
+                self.suspensions.gaps.entry(id).or_insert(own);
+            }
+        }
     }
 
     /// What the gaps at a cut call for.

@@ -49,7 +49,7 @@ impl Watch {
                 let had = Vec::from_iter(had.iter().copied().filter(|&id| tenants.query(self.tenant, id).is_some()));
                 let past = tenants.past(self.tenant, &had);
                 match past.behind_at_cursor(cursor, *digest) {
-                    _ if past.foremost.cut < cursor => return Err(Admission::Defer),
+                    _ if past.foremost.cut < cursor.max(tenants.history.start) => return Err(Admission::Defer),
                     Ok(behind) => behind,
                     Err(Lack::Unfetched(answer)) => return Err(Admission::Fetch(answer)),
                     _ if kept.is_empty() => Behind::default(),
