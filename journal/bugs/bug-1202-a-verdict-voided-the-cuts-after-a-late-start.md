@@ -14,6 +14,9 @@
 
 **The cost.** At a late start each tenant waits for one write to the registry, which full logs take too. A copy writes no manifest at a cut within such a gap.
 
-**What is left.** If a copy has claimed the cut before the pass is logged, its verdict stands. Should it stall between the claim and the verdict, the late copy serves cuts that the verdict then voids.
+**A copy that stalled between its claim and its verdict** still voided those cuts, as a claim barred a pass. Now only a verdict does, and the registry refuses a verdict within a pass. The copy that had proposed it ends, and learns of the pass as it replays.
+To have it close its gap in place would leave it a longer gap than any replay has, with acknowledged cursors within.
 
-**The tests.** `tests/system/memory/test_a_cursor_after_a_late_start_outlasts_the_twins_verdict.py`, and `a_failure_at_a_cut_that_was_passed_over_takes_back_no_later_one`, which has a planted bug.
+A verdict that is logged just before the pass stands. The late copy may then serve a cut of that gap before the registry's stream has brought it the verdict, but no such cursor can be acknowledged once the gateway's lookup has the verdict.
+
+**The tests.** `tests/system/memory/test_a_cursor_after_a_late_start_outlasts_the_twins_verdict.py`, and `a_failure_at_a_cut_that_was_passed_over_takes_back_no_later_one`, which has a planted bug. So has `a_copy_that_stalls_between_its_claim_and_its_verdict_takes_back_no_cut_after_a_pass`.

@@ -72,8 +72,8 @@ pub(crate) enum TenantEvent {
     Deleted(QueryId),
     /// This evaluator has given a query up, and the registry has yet to hear of it.
     Failed { tenant: Arc<str>, query: QueryId, reason: String, last_answered: Option<Cut> },
-    /// This evaluator proposes a verdict.
-    Judged { tenant: Arc<str>, query: QueryId, number: u64, verdict: Verdict },
+    /// This evaluator proposes a verdict. One that begins a gap has the cut of the failure.
+    Judged { tenant: Arc<str>, query: QueryId, number: u64, verdict: Verdict, failed_at: Option<Cut> },
     /// A task is held until the registry has answered this.
     Held(TenantId, Petition),
     /// These pins are to be archived now.

@@ -209,8 +209,9 @@ impl QueryEvaluator {
                 TenantEvent::Failed { tenant, query, reason, last_answered } => {
                     registry_client.fail(&tenant, query, reason, last_answered);
                 }
-                TenantEvent::Judged { tenant, query, number, verdict } => {
-                    registry_client.judge(&tenant, query, number, verdict);
+                TenantEvent::Judged { tenant, query, number, verdict, failed_at } => {
+                    let at = inputs.origin().map(|origin| origin.epoch).zip(failed_at);
+                    registry_client.judge(&tenant, query, (number, verdict), at);
                 }
                 TenantEvent::Held(tenant, petition) => registry_client.petition(tenant, petition),
                 TenantEvent::PinsDue(pins) => archiver.add(io.now(), pins),
@@ -386,7 +387,7 @@ impl QueryEvaluator {
         self.dispatch_events(io)?;
         let mut deadline = if self.twins.is_fetching() { fetching } else { self.inputs.poll(io) }.min(collection);
         if let Some(origin) = self.inputs.origin() {
-            deadline = deadline.min(self.registry_client.poll(io, origin.epoch, &mut self.tenants));
+            deadline = deadline.min(self.registry_client.poll(io, origin.epoch, &mut self.tenants)?);
             self.archiver.poll(io.now(), &mut self.tenants, &mut self.registry_client);
             deadline = deadline.min(self.watches.poll(io, origin, self.inputs.lineage(), &mut self.tenants)?);
         }

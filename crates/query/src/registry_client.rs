@@ -121,7 +121,13 @@ impl RegistryClient {
     }
 
     /// Proposes a verdict.
-    pub(crate) fn judge(&mut self, tenant: &str, query: QueryId, number: u64, verdict: Verdict) {
+    pub(crate) fn judge(
+        &mut self,
+        tenant: &str,
+        query: QueryId,
+        (number, verdict): (u64, Verdict),
+        at: Option<(Epoch, Cut)>,
+    ) {
         let pending = if let Verdict::Gap { reason, .. } = &verdict {
             tracing::info!(tenant, query = query.0, reason, "gives up a query");
             self.given_up += 1;
@@ -130,10 +136,12 @@ impl RegistryClient {
             tracing::info!(tenant, query = query.0, "a query fits again");
             PendingRequest::Fits
         };
-        self.schedule(
-            Instant::START,
-            pending(Command::Judge { tenant: tenant.to_owned(), id: query, number, verdict }),
-        );
+        let (tenant, id) = (tenant.to_owned(), query);
+        let command = match at {
+            Some(at) => Command::JudgeAt { tenant, id, number, verdict, at },
+            None => Command::Judge { tenant, id, number, verdict },
+        };
+        self.schedule(Instant::START, pending(command));
     }
 
     /// Asks for what a tenant's task is held for, or its fork's.
@@ -180,7 +188,8 @@ impl RegistryClient {
         }
     }
 
-    pub(crate) fn poll(&mut self, io: &mut dyn Io, epoch: Epoch, tenants: &mut Tenants) -> Instant {
+    /// Fails if a verdict is refused, since the gap that it has begun here is then too long.
+    pub(crate) fn poll(&mut self, io: &mut dyn Io, epoch: Epoch, tenants: &mut Tenants) -> Result<Instant, Fatal> {
         while let Some((_, pending)) = self.queue.pop_front_if(|(due, _)| *due <= io.now()) {
             match self.message(&pending, epoch, tenants) {
                 Some(request) => self.client.submit(io, pending, request, TIMEOUT),
@@ -189,9 +198,12 @@ impl RegistryClient {
         }
         let deadline = self.client.poll(io);
         while let Some((pending, reply)) = self.client.take_reply() {
+            if let (PendingRequest::Fail(_), Reply::Stale) = (&pending, &reply) {
+                return Err(Fatal::OtherGaps);
+            }
             self.handle_reply(io.now(), pending, reply, tenants);
         }
-        deadline
+        Ok(deadline)
     }
 
     /// When the next request is to be sent.

@@ -3,6 +3,8 @@
 //! A fork serves some of a tenant's queries ahead of those that read a lagging view, and so cannot know what all of them need together. It
 //! serves no cut before it has a *lead* that covers it. An evaluator fails no query before it has *claimed* that cut, which tells it of the
 //! leads there and bars any more. So every copy and every replay spares the same queries.
+//!
+//! A late start logs a *pass*, which only a verdict bars, as whoever has claimed a cut may never give one. A pass bars the verdicts within it.
 
 use std::collections::BTreeMap;
 
@@ -25,6 +27,9 @@ struct OfTenant {
     epoch: Epoch,
     /// The last cut that has been claimed.
     claimed: Cut,
+    /// The last cut whose failure has had a verdict.
+    #[serde(default)]
+    judged: Cut,
     /// The position that the registry came to after it last heard of the tenant. No cut before that has it.
     heard: Position,
     /// Each with that position of its own.
@@ -38,15 +43,16 @@ impl Leads {
 
     pub(crate) fn lead(&mut self, tenant: String, epoch: Epoch, new: Lead, next: Position) -> Reply {
         let CutRange { after, through } = new.cuts;
-        let Some(OfTenant { claimed, leads, .. }) = self.of(tenant, epoch, next) else {
+        let Some(OfTenant { claimed, judged, leads, .. }) = self.of(tenant, epoch, next) else {
             return Reply::Claimed(through);
         };
-        if after < *claimed {
-            return Reply::Claimed(*claimed);
+        let barred = if new.is_pass() { *judged } else { *claimed };
+        if after < barred {
+            return Reply::Claimed(barred);
         }
         // Any cuts between the two have been passed without a claim, so no query has failed there.
         let goes_on =
-            |old: &Lead| *claimed <= old.cuts.through && (&old.without, &old.except) == (&new.without, &new.except);
+            |old: &Lead| barred <= old.cuts.through && (&old.without, &old.except) == (&new.without, &new.except);
         // Each pass ends gaps at its own last cut.
         let may_merge = |old: &Lead| goes_on(old) && (!new.is_pass() || old.cuts.through == through);
         if let Some((Lead { cuts, .. }, heard)) = leads.iter_mut().find(|(old, _)| may_merge(old)) {
@@ -68,6 +74,16 @@ impl Leads {
         Reply::Leads(leads.iter().map(|(lead, _)| lead).filter(has_it).cloned().collect())
     }
 
+    /// Notes the verdict on a failure, unless that is within a pass.
+    pub(crate) fn admit_verdict(&mut self, tenant: &str, (epoch, cut): (Epoch, Cut), next: Position) -> bool {
+        let Some(OfTenant { judged, leads, .. }) = self.of(tenant.to_owned(), epoch, next) else { return true };
+        if leads.iter().any(|(lead, _)| lead.is_pass() && lead.cuts.after < cut && cut < lead.cuts.through) {
+            return false;
+        }
+        *judged = cut.max(*judged);
+        true
+    }
+
     /// Forgets the cuts below the floor, given the registry's position there.
     pub(crate) fn forget_before(&mut self, floor: Position) {
         self.0.retain(|_, tenant| {
@@ -83,7 +99,7 @@ impl Leads {
 
     /// Those of a tenant, unless the epoch is over.
     fn of(&mut self, tenant: String, epoch: Epoch, next: Position) -> Option<&mut OfTenant> {
-        let new = || OfTenant { epoch, claimed: Cut(0), heard: next, leads: Vec::new() };
+        let new = || OfTenant { epoch, claimed: Cut(0), judged: Cut(0), heard: next, leads: Vec::new() };
         let own = self.0.entry(tenant).or_insert_with(new);
         if own.epoch < epoch {
             *own = new();
@@ -134,6 +150,17 @@ mod tests {
             assert_eq!(leads.lead("ada".into(), EPOCH, pass(through), Position(9)), Reply::Done);
         }
         assert_eq!(claim(leads, 3), Reply::Leads(vec![pass(5), pass(9)]));
+    }
+
+    #[test]
+    fn of_a_pass_and_a_verdict_within_it_the_first_counts() {
+        let (leads, pass) = (&mut Leads::default(), |after| Lead::pass(range(after, 9).cuts));
+        let judge = |leads: &mut Leads, cut| leads.admit_verdict("ada", (EPOCH, Cut(cut)), Position(9));
+        assert!(judge(leads, 3));
+        claim(leads, 5);
+        let replies = [1, 3].map(|after| leads.lead("ada".into(), EPOCH, pass(after), Position(9)));
+        assert_eq!(replies, [Reply::Claimed(Cut(3)), Reply::Done]);
+        assert_eq!([5, 9].map(|cut| judge(leads, cut)), [false, true]);
     }
 
     #[test]

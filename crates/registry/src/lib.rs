@@ -144,7 +144,10 @@ impl Registry {
             }
             Command::Fail { tenant, id, reason } => self.fail(&tenant, id, reason, None, effects),
             Command::FailAfter { tenant, id, reason, last } => self.fail(&tenant, id, reason, Some(last), effects),
-            Command::Judge { tenant, id, number, verdict } => self.judge(&tenant, id, (number, verdict), effects),
+            Command::Judge { tenant, id, number, verdict } => self.judge(&tenant, id, (number, verdict), None, effects),
+            Command::JudgeAt { tenant, id, number, verdict, at } => {
+                self.judge(&tenant, id, (number, verdict), Some(at), effects)
+            }
             Command::Lead { tenant, epoch, lead } => self.leads.lead(tenant, epoch, lead, self.next),
             Command::Claim { tenant, epoch, cut } => self.leads.claim(tenant, epoch, cut, self.next),
             Command::GrantAnswer { answer, size, quota, capacity } => {
@@ -494,11 +497,21 @@ impl Registry {
     }
 
     /// The first verdict of each number wins. A gap leaves the query's cursors and saved answers as they are.
-    fn judge(&mut self, tenant: &str, id: QueryId, (number, verdict): (u64, Verdict), effects: &mut Effects) -> Reply {
+    fn judge(
+        &mut self,
+        tenant: &str,
+        id: QueryId,
+        (number, verdict): (u64, Verdict),
+        at: Option<Cursor>,
+        effects: &mut Effects,
+    ) -> Reply {
         if let Some(query) = self.queries.get_mut(&id).filter(|query| query.is_live_for(tenant))
             && number == query.known.verdict.as_ref().map_or(1, |(last, _)| last + 1)
             && (number % 2 == 1) == matches!(verdict, Verdict::Gap { .. })
         {
+            if at.is_some_and(|at| !self.leads.admit_verdict(tenant, at, self.next)) {
+                return Reply::Stale;
+            }
             query.emit_verdict(effects, Sign::Delete);
             query.known.verdict = Some((number, verdict));
             query.emit_verdict(effects, Sign::Insert);

@@ -85,7 +85,9 @@ fn a_recovery_reports_no_deleted_query() {
 /// Bug 1271.
 #[test]
 fn the_answers_of_earlier_released_diffs_give_way_to_any_other() {
-    for (quota, capacity, kept) in [(400, 400, [true; 3]), (300, 400, [false, true, true]), (400, 200, [false, false, true])] {
+    for (quota, capacity, kept) in
+        [(400, 400, [true; 3]), (300, 400, [false, true, true]), (400, 200, [false, false, true])]
+    {
         let (mut log, epoch) = (Log::default(), Epoch { began: 1, nonce: 1 });
         log.register("q");
         let query = QueryId(log.1.0);
@@ -101,7 +103,10 @@ fn the_answers_of_earlier_released_diffs_give_way_to_any_other() {
         };
         for cut in [10, 20, 30] {
             let diff = CutRange { after: Cut(cut - 1), through: Cut(cut) };
-            apply("a", Action::NoteHeld(Hold { epoch, diff, passed_since: diff.after, lease: None, cursors: vec![at(cut)] }));
+            apply(
+                "a",
+                Action::NoteHeld(Hold { epoch, diff, passed_since: diff.after, lease: None, cursors: vec![at(cut)] }),
+            );
             apply("a", Action::ReleaseOnly(Release { epoch, after: None, through: diff.through }));
         }
         apply("b", Action::Acknowledge(Some(at(40)), None));

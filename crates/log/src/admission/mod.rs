@@ -260,7 +260,9 @@ fn space_needed(request: &Request, registry: Option<&Registry>) -> Option<u64> {
         Request::Change(
             Command::SealAndExpire { .. } | Command::Fail { .. } | Command::FailAfter { .. } | Command::Expire(_),
         ) => None,
-        Request::Change(Command::DropWait { .. } | Command::Judge { .. } | Command::Claim { .. }) => None,
+        Request::Change(
+            Command::DropWait { .. } | Command::Judge { .. } | Command::JudgeAt { .. } | Command::Claim { .. },
+        ) => None,
         // The floor, which makes room, waits for a late start.
         Request::Change(Command::Lead { lead, .. }) if lead.is_pass() => None,
         Request::Change(Command::SaveWait(piece, _) | Command::SaveRows(piece)) => {

@@ -105,9 +105,14 @@ pub(super) fn commands(format: u32) -> Vec<Command> {
         let lead = Lead { cuts, without: [ViewId(2)].into(), except: [QueryId(1)].into() };
         commands.push(Command::Lead { tenant: "acme".into(), epoch: EPOCH, lead });
         commands.push(Command::Claim { tenant: "acme".into(), epoch: EPOCH, cut: Cut(9450) });
+        let (verdict, at) = (Verdict::Gap { first: Some(Cut(9450)), reason: "too large".into() }, (EPOCH, Cut(9450)));
+        commands.push(Command::JudgeAt { tenant: "acme".into(), id: QueryId(1), number: 3, verdict, at });
         commands.push(on("kept", Action::BeginSeries(26)));
         commands.push(on("kept", Action::ReleaseOnly(Release { epoch: EPOCH, after: None, through: Cut(9101) })));
-        let (diff, cursors) = (CutRange { after: Cut(9600), through: Cut(9601) }, vec![Acknowledged { cursor: (EPOCH, Cut(9601)), ..acked }]);
+        let (diff, cursors) = (
+            CutRange { after: Cut(9600), through: Cut(9601) },
+            vec![Acknowledged { cursor: (EPOCH, Cut(9601)), ..acked }],
+        );
         let hold = Hold { epoch: EPOCH, diff, passed_since: Cut(9600), lease: None, cursors };
         commands.push(on("kept", Action::NoteHeld(hold)));
         commands.push(on("kept", Action::ReleaseOnly(Release { epoch: EPOCH, after: None, through: Cut(9601) })));

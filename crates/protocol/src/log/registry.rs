@@ -361,6 +361,19 @@ pub enum Command {
         /// Which.
         cut: Cut,
     },
+    /// As [`Command::Judge`], for a failure at a cut that has been claimed. It is [`Reply::Stale`] if a pass has covered that since.
+    JudgeAt {
+        /// Whose.
+        tenant: String,
+        /// Which.
+        id: QueryId,
+        /// One more than that of its last verdict.
+        number: u64,
+        /// What its evaluator has found.
+        verdict: Verdict,
+        /// Where it has failed.
+        at: (Epoch, Cut),
+    },
 }
 
 /// Some of a tenant's queries, which have been served ahead of the others. No verdict takes those cuts from them.

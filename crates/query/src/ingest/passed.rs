@@ -54,7 +54,12 @@ impl PassedGaps {
     }
 
     /// Takes a round's worth, and gives the gaps once it has all. A program is collected only when the `floor` has passed its cuts.
-    pub(super) fn advance(&mut self, io: &mut dyn Io, reader: &Reader, floor: Cut) -> Result<Option<StreamGaps>, Fatal> {
+    pub(super) fn advance(
+        &mut self,
+        io: &mut dyn Io,
+        reader: &Reader,
+        floor: Cut,
+    ) -> Result<Option<StreamGaps>, Fatal> {
         let Some((cuts, from)) = self.spans.front() else { return Ok(Some(std::mem::take(&mut self.gaps))) };
         let last = cuts.end.previous();
         if floor <= last {

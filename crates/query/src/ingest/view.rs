@@ -88,7 +88,12 @@ impl Reader {
     }
 
     /// An inlet that has the same gaps, and no rows.
-    pub(super) fn inlet_of_gaps(&self, owner: Owner, from: &[Output], open: impl FnOnce(Vec<Input>) -> Inlet) -> Result<Inlet, Fatal> {
+    pub(super) fn inlet_of_gaps(
+        &self,
+        owner: Owner,
+        from: &[Output],
+        open: impl FnOnce(Vec<Input>) -> Inlet,
+    ) -> Result<Inlet, Fatal> {
         self.inlet((owner, 0), &labelled(from), |mut inputs| {
             inputs.iter_mut().for_each(|input| input.selections.clear());
             open(inputs)

@@ -157,7 +157,7 @@ impl Tenants {
             match outcome {
                 Ok(()) => {
                     let (tenant, number, verdict) = (tenant.name.clone(), candidate.number + 1, Verdict::Fits { work });
-                    self.events.push(TenantEvent::Judged { tenant, query, number, verdict });
+                    self.events.push(TenantEvent::Judged { tenant, query, number, verdict, failed_at: None });
                 }
                 Err(OverBudget::Work(_)) if candidate.has_grown => backoff.quotas = backoff.quotas.saturating_mul(2),
                 Err(OverBudget::Bytes(_)) => backoff.lacks_memory = true,

@@ -85,7 +85,13 @@ impl Watches {
     }
 
     /// Takes an event on a link of `Service::Watch`.
-    pub(crate) fn handle(&mut self, now: Instant, link: Link, event: Event, tenants: &mut Tenants) -> Result<(), Fatal> {
+    pub(crate) fn handle(
+        &mut self,
+        now: Instant,
+        link: Link,
+        event: Event,
+        tenants: &mut Tenants,
+    ) -> Result<(), Fatal> {
         let Event::Received(message) = event else {
             let keys = self.pending.keys().chain(self.watches.keys()).copied();
             let keys: BTreeSet<_> = keys.filter(|key| key.link == link.serial).collect();

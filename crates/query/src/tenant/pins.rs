@@ -70,7 +70,12 @@ impl Tenant {
     /// Its acks before a cut whose answers the registry lacks.
     pub(crate) fn acks_before(&self, end: Cut) -> impl Iterator<Item = Pin> {
         let acks = self.queries.iter().flat_map(|(&query, state)| state.unsaved().map(move |cut| (cut, query)));
-        acks.filter(move |&(cut, _)| cut < end).map(|(cut, query)| Pin { cut, tenant: self.id, kind: PinKind::Ack, query })
+        acks.filter(move |&(cut, _)| cut < end).map(|(cut, query)| Pin {
+            cut,
+            tenant: self.id,
+            kind: PinKind::Ack,
+            query,
+        })
     }
 
     /// Whether the registry is still to get a pin's answer.

@@ -8,7 +8,8 @@
 //! failed sooner has a longer gap. Either way, its diffs add up to the answer at every cut outside its gaps.
 //!
 //! An evaluator that [starts late](crate::shortage) logs a *pass* over the cuts that it leaves out. A failure among those needs no verdict: its
-//! gap ends with the pass, where the query starts again as it did in that evaluator. So no gap takes back what that has served.
+//! gap ends with the pass, where the query starts again as it did in that evaluator. So no gap takes back what that has served. A copy that has
+//! failed there before it could know of the pass has its verdict refused, and starts again.
 //!
 //! A gap may last for ever, and a tenant may have any number. So only the operator's pin answers or hold back other queries' history. The last
 //! answer does not stay in memory either: a diff within the gap deletes all its rows, and the one at the end inserts the new answer.
@@ -162,7 +163,7 @@ impl Tenant {
             judged.reason = Some(reason.clone());
             let (tenant, number) = (self.name.clone(), judged.number + 1);
             let verdict = Verdict::Gap { first: (!is_new).then_some(cut), reason };
-            events.push(TenantEvent::Judged { tenant, query: id, number, verdict });
+            events.push(TenantEvent::Judged { tenant, query: id, number, verdict, failed_at: Some(cut) });
         }
         events.push(TenantEvent::Ended(id));
         self.stop_runs(id);

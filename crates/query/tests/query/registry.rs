@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use cutwater_log::{LogServer, Settings};
 use cutwater_log_client::Client;
 use cutwater_protocol::{
-    Cut, QueryId,
-    log::{AnswerId, Command, Query, Registration, Reply, Request, Status, Tip, Transaction, Verdict},
+    Cut, CutRange, QueryId,
+    log::{AnswerId, Command, Lead, Query, Registration, Reply, Request, Status, Tip, Transaction, Verdict},
     watch::{PIECE_BYTES, Start, Subscription},
 };
 use cutwater_query::QueryEvaluator;
@@ -179,6 +179,42 @@ fn a_query_that_fails_is_logged_as_failed_until_it_fits() {
         cluster.ask(Request::Change(Command::Judge { tenant: "ann".into(), id, number, verdict }));
         assert_eq!(cluster.query().present_failure(), None);
     }
+}
+
+/// Bug 1202.
+#[test]
+fn a_copy_that_stalls_between_its_claim_and_its_verdict_takes_back_no_cut_after_a_pass() {
+    let mut cluster = Cluster::new(
+        ".decl n(i: number) n(i) :- notes(x), i = range(0, 5000 * strlen(x)). answer(x) :- notes(x), n(0).",
+    );
+    let (id, Status { epoch, cut: after, .. }) = (cluster.query().id, cluster.status());
+    let copy = cluster.evaluators[0];
+    cluster.world.kill(cluster.evaluators[1]);
+    cluster.world.pause(copy);
+    cluster.write(&[], &["storm".into()]);
+    cluster.write(&["storm".into()], &["a".into()]);
+    let cuts = CutRange { after, through: cluster.status().cut };
+    let ask_for =
+        |cluster: &mut Cluster, lead| cluster.ask(Request::Change(Command::Lead { tenant: "ann".into(), epoch, lead }));
+    // A lead that spares no query tells whether a cut has been claimed.
+    while ask_for(&mut cluster, Lead { cuts, without: [ViewId(0)].into(), except: [id].into() }) == Reply::Done {
+        cluster.world.resume(copy);
+        while cluster.world.step(Duration::MAX) != Some(copy) {}
+        cluster.world.pause(copy);
+    }
+    assert_eq!(cluster.query().verdict, None);
+    assert_eq!(ask_for(&mut cluster, Lead::pass(cuts)), Reply::Done);
+    cluster.write(&["a".into()], &["b".into()]);
+    let served = cluster.acknowledge();
+    cluster.write(&["b".into()], &["c".into()]);
+
+    cluster.world.resume(copy);
+    cluster.world.run_for(RETENTION);
+    assert_eq!(cluster.world.fatal_errors(), [(copy, Fatal::OtherGaps.to_string())]);
+    cluster.world.start(copy);
+    cluster.world.run_for(10 * RETENTION);
+    assert_eq!(cluster.query().verdict, None);
+    assert!(cluster.saved(served).is_some_and(|bytes| bytes.ends_with(b"b") && bytes.len() == 3));
 }
 
 #[test]
