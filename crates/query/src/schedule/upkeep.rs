@@ -94,14 +94,14 @@ impl Tenants {
         due
     }
 
-    /// The unsaved acks up to a cut, of the tenants that have yet to come there.
+    /// The unsaved acks up to a cut, of the tenants that have yet to come there and wait for nothing but themselves.
     pub(crate) fn acks_of_those_behind(&mut self, cut: Cut) -> Vec<Pin> {
         let mut acks = Vec::new();
         for id in BTreeSet::from_iter(self.active()) {
             let Some(tenant) = self.tenants.get_mut(&id) else { continue };
             tenant.catch_up(&self.backlog);
-            if tenant.cut < cut {
-                acks.extend(tenant.acks_before(cut.next()));
+            if tenant.cut < cut && self.is_working_towards(id, cut) {
+                acks.extend(self.tenants[&id].acks_before(cut.next()));
             }
         }
         acks
