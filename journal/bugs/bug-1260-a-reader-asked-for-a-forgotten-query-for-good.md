@@ -8,4 +8,4 @@
 
 **Fix.** When the same span has ended in that way twice, the gateway looks the subscription up again. That costs a lookup a second, while it lasts.
 
-**Test.** The simulation's `nothing_gets_round_a_hold_in_a_replay`, at seed 1. It meets the case only with some timings.
+**Test.** The simulation's `nothing_gets_round_a_hold_in_a_replay`, at seed 1. It meets the case only with some timings. `test_a_deleted_query_is_forgotten` in `tests/system/subscriptions/test_a_reader_that_is_held_beyond_the_retention_goes_on.py` always does.

@@ -3,12 +3,13 @@
 A program sets the tenant `cy` aside for an overflow. The operator's reader goes on with `partial=ok`, and
 acknowledges a cursor at which `cy` is behind. A storm is then too much for the 512 MiB of the operator's evaluators,
 and is undone, so they start late. `cy` is repaired, and the reader resumes from `acked`. In the control the storm is
-small, and the evaluators are killed instead.
+small, and the evaluators are killed instead. `cy` may also be repaired before the storm, by a write or by a revision.
 """
 
 import pytest
 from harness import Cluster, events, eventually
 from harness.faults import limit
+from harness.steps import apply
 
 PROGRAMS = range(12)
 REACH = """.decl open(t: symbol, n: number) .input open .decl reach(t: symbol, a: number, b: number, p: number)
@@ -32,8 +33,10 @@ WATCH, BAD = "/v1/watch?queries=q&partial=ok", {"e": [["cy", 2**62]]}
 @pytest.mark.slow
 @pytest.mark.bug(1204)
 @pytest.mark.timeout(300)
-@pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
-def test_a_partial_cursor_outlasts_a_late_start(trigger, monkeypatch):
+@pytest.mark.parametrize(
+    ("trigger", "repair"), [(True, "afterwards"), (True, "write"), (True, "revision"), (False, "afterwards")]
+)
+def test_a_partial_cursor_outlasts_a_late_start(trigger, repair, monkeypatch):
     monkeypatch.setenv("RUST_BACKTRACE", "0")
     with limit(Cluster(FILES), "-d", 512 * 1024) as cluster:
 
@@ -51,6 +54,13 @@ def test_a_partial_cursor_outlasts_a_late_start(trigger, monkeypatch):
         assert list(event["behind"]) == ["cy"]
         cluster.ok("operator", "POST", "/v1/acks", {"queries": ["q"], "cursor": cursor})
 
+        position = cluster.write("s", insert={"e": [["cy", 3], ["bob", 3]]}, delete={"e": [["cy", 1]]})
+        if repair == "write":
+            position = cluster.write("s", delete=BAD)
+        elif repair == "revision":
+            apply(cluster, {"copy.dl": FILES["copy.dl"].replace("n * n > 0", "n < 9")})
+        eventually(lambda: repair == "afterwards" or is_served("q", position), 60)
+
         storm = {"open": [["big", 1_500_000 if trigger else 1_500]]}
         cluster.write("s", insert=storm)
         for name in [] if trigger else ["query-operator-0", "query-operator-1"]:
@@ -62,3 +72,12 @@ def test_a_partial_cursor_outlasts_a_late_start(trigger, monkeypatch):
         eventually(lambda: is_served("q", position), 60)
         with cluster.open("operator", "GET", f"{WATCH}&after=acked&replay=false") as response:
             assert response.status == 200, f"the acknowledged cursor gets {response.status}: {response.read()}"
+            rows = {("cy", 1), ("bob", 1), ("bob", 2)}
+            for _, id, event in events(response):
+                change = event["changes"].get("q", {}) if id else {}
+                inserts, deletes = ({tuple(row) for row in change.get(sign, [])} for sign in ("insert", "delete"))
+                assert deletes <= rows and not inserts & rows, event
+                rows = rows - deletes | inserts
+                if id and event["positions"]["s"] >= position and not event.get("behind"):
+                    break
+        assert rows == {("cy", 3), ("bob", 1), ("bob", 2), ("bob", 3)}

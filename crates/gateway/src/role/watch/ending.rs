@@ -48,11 +48,7 @@ impl WatchState {
             EndReason::Younger(query) => {
                 Err(gone(&format!("the cursor is older than the query `{}`", self.request.queries[query])))
             }
-            // Its cut may be past the client's cursor, by progress that was withheld. If that cursor is
-            // acknowledged, it is still good: that is for the client's next request to find.
-            EndReason::Gone | EndReason::Trimmed if self.opened => {
-                Err(Refusal::new(ErrorCode::Unavailable, "the watch has fallen below the floor"))
-            }
+            EndReason::Gone | EndReason::Trimmed if self.opened => Err(below_the_floor()),
             EndReason::Gone if matches!(self.start, Start::After(_)) => Err(beyond_retention()),
             EndReason::Gone => Err(new_epoch()),
             EndReason::Trimmed => {
@@ -83,6 +79,12 @@ impl WatchState {
             unknown_query(name)
         }
     }
+}
+
+/// For a stream that has been served. Its cut may be past the client's cursor, by progress that was withheld. If that cursor is
+/// acknowledged, it is still good: that is for the client's next request to find.
+pub(super) fn below_the_floor() -> Refusal {
+    Refusal::new(ErrorCode::Unavailable, "the watch has fallen below the floor")
 }
 
 pub(super) fn beyond_retention() -> Refusal {

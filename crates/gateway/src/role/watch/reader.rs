@@ -285,6 +285,8 @@ impl WatchState {
                     Some(position) if position < record.summary.created.0 => {
                         return Err(ending::gone("the cursor is older than the subscription"));
                     }
+                    // It has had a place, and comes back to that from an order that has lapsed.
+                    _ if reader.has_at > Position(0) => return Err(ending::below_the_floor()),
                     _ => return Err(ending::beyond_retention()),
                 },
             };
