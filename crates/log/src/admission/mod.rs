@@ -260,7 +260,9 @@ fn space_needed(request: &Request, registry: Option<&Registry>) -> Option<u64> {
         Request::Change(
             Command::SealAndExpire { .. } | Command::Fail { .. } | Command::FailAfter { .. } | Command::Expire(_),
         ) => None,
-        Request::Change(Command::DropWait { .. } | Command::Judge { .. } | Command::Claim { .. }) => None,
+        Request::Change(
+            Command::DropWait { .. } | Command::Judge { .. } | Command::JudgeAt { .. } | Command::Claim { .. },
+        ) => None,
         // The floor, which makes room, waits for a late start.
         Request::Change(Command::Lead { lead, .. }) if lead.is_pass() => None,
         Request::Change(Command::SaveWait(piece, _) | Command::SaveRows(piece)) => {
@@ -280,7 +282,7 @@ fn space_needed(request: &Request, registry: Option<&Registry>) -> Option<u64> {
         }
         Request::Change(Command::Subscription(SubscriptionCommand {
             name,
-            action: Action::AcknowledgeCursor { .. } | Action::HoldDiff(_),
+            action: Action::AcknowledgeCursor { .. } | Action::NoteHeld(_),
             ..
         })) => Some((request.size() + MEMBER_BYTES * registry.map_or(0, |registry| registry.members_of(name))) as u64),
         Request::Change(Command::GrantAnswer { size, quota, .. }) if *size == 0 || size > quota => None,
