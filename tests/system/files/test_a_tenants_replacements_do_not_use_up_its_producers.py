@@ -21,8 +21,12 @@ FILES = {
 
 
 @pytest.mark.bug(1173)
-@pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
-def test_a_tenants_replacements_do_not_use_up_its_producers(trigger):
+@pytest.mark.parametrize(
+    ("trigger", "needs_lasting"),
+    [(True, False), (False, True), pytest.param(True, True, marks=pytest.mark.known_issue(1173, match="too_many_facts"))],
+    ids=["trigger", "control", "lasting"],
+)
+def test_a_tenants_replacements_do_not_use_up_its_producers(trigger, needs_lasting):
     def replace(vm):
         cluster.define({"port.facts": f"t\t{vm}\t22\n"})
         where = ["--where", "t=t", "--where", f"vm={vm}"]
@@ -42,6 +46,10 @@ def test_a_tenants_replacements_do_not_use_up_its_producers(trigger):
         assert (done := replace("vm-2")).returncode == 0, done.stderr
         if trigger:
             check_that_earlier_runs_are_fenced(cluster, lambda: replace("vm-2"))
+        if needs_lasting:
+            body = {"producer": "a new and lasting name", "seq": 1}
+            status, answer = cluster.call("tenant:t", "POST", "/v1/sources/s/transactions", body)
+            assert status == 200, answer["code"]
 
 
 def check_that_earlier_runs_are_fenced(cluster, replace):

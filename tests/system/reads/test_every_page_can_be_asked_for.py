@@ -33,3 +33,16 @@ def test_every_page_can_be_asked_for():
 
         status, answer = cluster.call("tenant:t", "POST", READ, {"args": {"x": "x" * 300_000}, "page": "p"})
         assert (status, answer["code"]) == (413, "body_too_large")
+
+
+@pytest.mark.known_issue(1083, match="body_too_large")
+def test_even_between_derived_rows_that_have_megabytes_in_common():
+    columns = "".join(f"c{n}: symbol, " for n in range(7))
+    rules = f".decl q({columns}id: symbol) .output q q({'body, ' * 7}id) :- doc(_, id, body)."
+    with Cluster(FILES) as cluster:
+        cluster.write("s", insert={"doc": [["t", id, "x" * 1_000_000] for id in "ab"]})
+        cluster.register("t", "docs", rules)
+        first = cluster.ok("tenant:t", "POST", READ, {"limit": 1})
+        status, second = cluster.call("tenant:t", "POST", READ, {"limit": 1, "page": first["next"]})
+        assert status == 200, second["code"]
+        assert [id for *_, id in first["rows"] + second["rows"]] == ["a", "b"]
