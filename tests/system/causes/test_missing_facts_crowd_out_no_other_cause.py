@@ -17,6 +17,7 @@ def test_a_failed_test_is_listed_beside_many_missing_facts():
         rules = ".decl q(n: number) .output q q(1) :- vm(_, port), port > 1024."
         cluster.register("t", "q", rules + "".join(f" q(1) :- route({n})." for n in range(200, 210)))
         cluster.append("s", insert={"vm": [[120, 443]]})
+        cluster.ok("tenant:t", "GET", "/v1/queries/q/answer")
         listed = run(cluster, "why", "q", "1", "--absent", "-t", "t").split("the likeliest causes:")
         assert "1024" in listed[1] and "missing" in listed[1], listed
 
@@ -26,5 +27,6 @@ def test_a_tree_that_ends_before_any_cause_says_so():
     with Cluster(FILES) as cluster:
         cluster.register("t", "q", rules)
         cluster.append("s", insert={"edge": [[n, 0] for n in range(2, 151)]})
+        cluster.ok("tenant:t", "GET", "/v1/queries/q/answer")
         assert "cut off before any cause" in run(cluster, "why", "q", "150", "--absent", "-t", "t")
         assert "missing s.edge(1, _)" in run(cluster, "why", "q", "150", "--absent", "-t", "t", "--limit", 10_000)
