@@ -22,13 +22,13 @@ use cutwater_control::FLOOR_STEPS;
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{
     Ancestry, ConfirmedWrite, Epoch, Succession,
-    catalog::FromSupervisor,
+    catalog::{CatalogTag, FromSupervisor},
     log::envelope::Notice,
     report::{FloorHold, LogReport, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode};
 use cutwater_stream::{Outlet, RelayClient, Stream};
-use cutwater_topology::{Catalog, Layout, Publisher, Reconfigure};
+use cutwater_topology::{Catalog, Layout, Publisher, Reconfigure, Roster};
 
 pub(crate) use self::resting::Resting;
 use self::{adding::Adding, moving::Moving, throttles::LatestThrottles, waiting::Announcer};
@@ -150,6 +150,8 @@ pub struct LogServer {
     noted_writes: NotedWrites,
     /// The moves that its host had heard of at the start, and that its catalog lacked.
     successions: Vec<Succession>,
+    /// The latest that it knows, with the version of its catalog and the later one that it was read from.
+    roster: Option<((u64, Option<CatalogTag>), Arc<Roster>)>,
     /// Whether its folder has the files of a source that its catalog lacks.
     has_parked_logs: bool,
     cutter: Option<Cutter>,
@@ -228,6 +230,7 @@ impl LogServer {
             latest_cut: LatestCut::recover(&*io.disk()),
             noted_writes,
             successions: Vec::new(),
+            roster: None,
             reporter: Reporter::new(&catalog),
             cut_dispatcher: CutDispatcher::new(layout.clone(), me),
             disk: DiskAdmission::new(&catalog.network().limits, io.disk().volume()),

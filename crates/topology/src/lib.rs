@@ -38,8 +38,8 @@ mod withheld;
 pub use balance::{Balancer, Placed};
 pub use catalog::{
     Arrival, Catalog, CatalogStamp, Correction, HasFacts, HostChange, HostError, LogMove, LogPlaces, LogSet, Outcome,
-    Place, ProviderLead, Reconfigure, Revision, RevisionId, Revocations, Revoked, Span, StageError, StageOptions,
-    Staged, TooManyRevocations,
+    Place, ProviderLead, Reconfigure, Revision, RevisionId, Revocations, Revoked, Roster, Span, StageError,
+    StageOptions, Staged, TooManyRevocations,
 };
 pub use cut::{Cut, Epoch, Position};
 pub use definition::{Definition, LoadError};

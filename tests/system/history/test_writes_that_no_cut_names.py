@@ -73,11 +73,6 @@ def cluster(monkeypatch):
         yield cluster
 
 
-def await_reason(cluster, reason):
-    """While cuts go on, `status` may first blame the cut log, which is the open bug 1273."""
-    eventually(lambda: reason in why_it_waits(cluster))
-
-
 def snapshot(cluster):
     with cluster.paused(*SOURCE):
         return recovery.Snapshot(cluster, map(cluster.data, SOURCE))
@@ -126,7 +121,7 @@ def test_a_source_that_is_behind_what_a_host_has_confirmed_waits_for_its_latest_
     old.put_back()
     recovery.launch(cluster, *SOURCE, *[1] * (witness == "loses power"), *[2, 3] * (uncut == "no cuts"))
     assert_confirms_nothing(cluster, 2)
-    await_reason(cluster, "behind the host 127.0.0.1, which knows of entries of the source s")
+    assert "behind the host 127.0.0.1, which knows of entries of the source s" in why_it_waits(cluster)
 
     cluster.crash(*SOURCE)
     latest.put_back()
@@ -228,7 +223,7 @@ def test_the_cut_logs_servers_know_of_a_write_before_its_client_does(cluster):
     old.put_back()
     recovery.launch(cluster, *SOURCE)
     assert_confirms_nothing(cluster, 2)
-    await_reason(cluster, "which knows of entries of the source s, up to position 3")
+    assert "which knows of entries of the source s, up to position 3" in why_it_waits(cluster)
 
     cluster.crash(*SOURCE)
     latest.put_back()
@@ -249,7 +244,7 @@ def test_a_write_counts_though_its_host_goes_back_too_and_all_others_restart(clu
     old.put_back()
     recovery.launch(cluster)
     assert_confirms_nothing(cluster, 2)
-    await_reason(cluster, "which knows of entries of the source s, up to position 5")
+    assert "which knows of entries of the source s, up to position 5" in why_it_waits(cluster)
 
 
 @pytest.mark.bug(431)
@@ -339,7 +334,7 @@ def test_a_source_that_was_cut_off_waits_for_a_host_that_is_down(cluster, partit
     assert_waits_for_the_first_host(cluster)
     if way_on == "host":
         recovery.launch(cluster, 1)
-        await_reason(cluster, "which knows of entries of the source s, up to position 3")
+        assert "which knows of entries of the source s, up to position 3" in why_it_waits(cluster)
         cluster.crash(*SOURCE)
         latest.put_back()
         recovery.launch(cluster, *SOURCE)
@@ -446,7 +441,7 @@ def test_a_source_is_checked_though_its_hosts_start_with_a_catalog_that_lacks_it
     status, written = offer(3, patience=8)
     assert status != 200, f"2 writes were confirmed, and the next got {written}"
     # An election after the snapshot may have given another log an entry too, and only one is named.
-    await_reason(cluster, "history has gone back: log-3 on 127.0.0.4")
+    assert "history has gone back: log-3 on 127.0.0.4" in why_it_waits(cluster)
 
 
 def test_a_host_testifies_though_each_read_of_its_notes_is_slow(monkeypatch):

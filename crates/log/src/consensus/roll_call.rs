@@ -7,22 +7,25 @@
 //! 2. Unless two of the three [remember](RollCall::two_remember) all that they have promised, seals are not enough, as snapshots
 //!    of volumes keep them. The server then hears two sealed servers of the cut log, and one of those hears two of every set. The logs must have every entry
 //!    that a cut names, and the cut log and the registry every cut and catalog that any of them knows, and each set
-//!    every branch that it has taken. The cut log's servers go
+//!    every branch that it has taken. Two of the cut log's servers go
 //!    on first, so after a stop of all, no set goes on while another is behind. A server that has moved since is not dialed, so the
 //!    word of its host, a [`Succession`], stands in for its answer.
 //! 3. In that case the cut log's servers also hear [every host](super::witnesses), and must have the latest cut that any has seen.
-//!    Each knows the hosts from its own catalog, so those with the latest go on first. `tests/roster_model.rs` searches that.
+//!    A host counts if the catalog or the registry of any of the three names it. `tests/roster_model.rs` searches that.
 //! 4. And each log must have the writes that [the gateways have confirmed](super::confirmed), which no cut may have named yet. For
 //!    another set, two of the cut log's servers first [summon every host](super::summons).
 //!
 //! While two of a log's servers are starting, it commits nothing. So they know where it ends, and begin a
 //! [branch](cutwater_protocol::History) there.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use cutwater_protocol::{Branch, ConfirmedWrite, Cut, EntryId, History, Position, SeenCut, Succession};
 use cutwater_runtime::{Incarnation, NodeId};
-use cutwater_topology::Publisher;
+use cutwater_topology::{Publisher, Roster};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -56,6 +59,8 @@ pub(crate) struct Testimony {
     pub(crate) are_logs_moving: bool,
     /// The moves that other hosts have told of, and that catalog lacks.
     pub(crate) successions: Vec<Succession>,
+    /// Among the cut log's servers: that of the latest catalog which its host or its registry has.
+    pub(crate) roster: Option<Arc<Roster>>,
 }
 
 /// How far a process has come, as it tells its peers.
@@ -99,7 +104,7 @@ pub(crate) enum Obstacle {
     Unheard(BTreeSet<NodeId>),
     /// These hosts have yet to say which cuts they have seen, and which writes they have confirmed.
     UnheardHosts(Vec<String>),
-    /// The hosts of these have yet to get a catalog with all the logs of their set, or with all the hosts that a mate may know.
+    /// The hosts of these have yet to get a catalog with all the logs of their set.
     OldCatalogs(BTreeSet<NodeId>),
     /// A host that it does not know of may yet dial.
     Listening,
@@ -193,17 +198,21 @@ impl<'a> RollCall<'a> {
         if !holds_cuts {
             self.check_places(cut_servers)?;
         }
-        if let Some(loss) = self.find_loss(&members, cut_servers) {
-            return Err(Obstacle::Loss(loss));
-        }
+        let has_gone_on = |server: &NodeId| self.answers.get(server).is_some_and(|it| it.stage > Stage::Starting);
+        let do_cuts_go_on = cut_servers.iter().filter(|it| has_gone_on(it)).count() >= 2;
+        let require_no_loss =
+            |with_cuts| self.find_loss(&members, cut_servers, with_cuts).map(Obstacle::Loss).map_or(Ok(()), Err);
+        require_no_loss(!do_cuts_go_on)?;
         self.hosts.map_or(Ok(()), |hosts| self.check_hosts(hosts, cut_servers))?;
-        let may_go_on = holds_cuts || self.heard(cut_servers).any(|(_, answer)| answer.stage > Stage::Starting);
-        require_none(cut_servers.iter().filter(|_| !may_go_on))?;
         // The cut log's servers may get no later catalog before they go on. Their sources go back only with cuts that the hosts have seen.
         if !holds_cuts {
+            // One alone may have run on while it was cut off, and have missed all that its mates wait for.
+            require_none(cut_servers.iter().filter(|it| !do_cuts_go_on && !has_gone_on(it)))?;
             self.check_catalogs(cut_servers)?;
         }
-        self.check_confirmed()
+        self.check_confirmed()?;
+        // A cut log that goes on is often a little ahead of its servers' last word, so that must hide no other reason.
+        if do_cuts_go_on { require_no_loss(true) } else { Ok(()) }
     }
 
     /// Its set may have gained or lost logs since its catalog. The cut log's hosts save that a move has begun before it can end, but only
@@ -262,19 +271,12 @@ impl<'a> RollCall<'a> {
                 return Err(Obstacle::Loss(Loss::BehindHost { servers, host, lacks: Lack::Branch }));
             }
         }
-        match hosts.unheard(cut_servers.iter().all(|&server| self.is_sealed(Publisher::Cuts, server))) {
+        let rosters = self.heard(cut_servers).filter_map(|(_, it)| it.testimony.roster.as_deref());
+        match hosts.unheard(rosters, cut_servers.iter().all(|&server| self.is_sealed(Publisher::Cuts, server))) {
             unheard if !unheard.is_empty() => Err(Obstacle::UnheardHosts(unheard)),
             _ if hosts.is_listening() => Err(Obstacle::Listening),
-            _ if self.is_behind_a_starting_mate(cut_servers) => Err(Obstacle::OldCatalogs([self.me].into())),
             _ => Ok(()),
         }
-    }
-
-    /// Such a mate may wait for a host that this server does not know, and the other sets go on by the word of either.
-    /// It need not get that catalog, which its host may be unable to fetch or to save: it is enough that the mate goes on.
-    fn is_behind_a_starting_mate(&self, cut_servers: &[NodeId]) -> bool {
-        let own = self.answers[&self.me].testimony.catalog;
-        self.heard(cut_servers).any(|(_, it)| it.stage == Stage::Starting && it.testimony.catalog > own)
     }
 
     /// Only its own logs stand still, so that what their servers have last said of them can be held against a write.
@@ -347,7 +349,8 @@ impl<'a> RollCall<'a> {
     }
 
     /// A log that its own catalog lacks is taken to be of the `members` of its set. Only the cut log's servers hear of others.
-    fn find_loss(&self, members: &[NodeId], cut_servers: &[NodeId]) -> Option<Loss> {
+    /// Only `with_cuts` are the last cut and the last catalog compared.
+    fn find_loss(&self, members: &[NodeId], cut_servers: &[NodeId], with_cuts: bool) -> Option<Loss> {
         let cut = self.heard(cut_servers).map(|(_, answer)| answer.holdings.cut.map_or(Cut(0), |it| it.cut)).max()?;
         let catalog = self.heard(cut_servers).map(|(_, answer)| answer.holdings.catalog).max()?;
         let servers_of = |log| self.servers.get(&log).map_or(members, Vec::as_slice);
@@ -378,6 +381,7 @@ impl<'a> RollCall<'a> {
         let lost_entry = self.answers.iter().find_map(|(&witness, Answer { testimony, .. })| {
             let (servers, lacks) = match testimony.heads.iter().find(|&(&log, &(named, _))| !is_held(log, named)) {
                 Some((&log, &(_, position))) => (servers_of(log), Lack::Entries { log, position }),
+                None if !with_cuts => return None,
                 None if testimony.cut > cut => (cut_servers, Lack::Cuts { has: cut, known: testimony.cut }),
                 None if testimony.catalog > catalog => {
                     (cut_servers, Lack::Catalog { has: catalog, known: testimony.catalog })
@@ -452,42 +456,94 @@ fn require_none<'a>(unheard: impl Iterator<Item = &'a NodeId>) -> Result<(), Obs
 
 #[cfg(test)]
 mod tests {
-    use cutwater_protocol::{BranchId, LogEnd};
+    use cutwater_protocol::{Ancestry, BranchId, ClusterId, LogEnd};
+    use cutwater_runtime::simulated::SimulatedDisk;
+    use cutwater_topology::SourceId;
 
     use super::*;
+    use crate::consensus::branches::OwnHistory;
+
+    const SOURCE: Publisher = Publisher::Source(SourceId(0));
+
+    /// What one server of two sets has heard. The first three have the cut log, which ends at cut 1, and the others an empty source.
+    fn check(
+        me: usize,
+        stages: [Stage; 6],
+        testimonies: [Testimony; 6],
+        confirmed: &ConfirmedWrites,
+    ) -> Result<(), Obstacle> {
+        let (sets, logs) = ([[0, 1, 2], [3, 4, 5]].map(|set| set.map(NodeId)), [Publisher::Cuts, SOURCE]);
+        let servers = logs.into_iter().zip(sets.map(Vec::from)).collect();
+        let empty = LogEnd { end: EntryId::default(), committed: 0, term: 0 };
+        let histories = logs.map(|log| History { logs: [(log, empty)].into(), ..History::default() });
+        let (damaged, known, branched, hosts) = Default::default();
+        let cut = SeenCut { epoch: Default::default(), time: 0, cut: Cut(1), branch: None };
+        let answer = |at: usize| Answer {
+            folder: FolderId(at as _),
+            seal: Seal::Intact,
+            damaged: &damaged,
+            incarnation: Incarnation(0),
+            stage: stages[at],
+            has_first_tenure: false,
+            branched: &branched,
+            last_tenure: None,
+            known: &known,
+            history: &histories[at / 3],
+            holdings: Holdings { cut: Some(cut), catalog: 2, has_parked_logs: false },
+            testimony: &testimonies[at],
+            unheard_hosts: &[],
+        };
+        let answers = (0..6).map(|at| (NodeId(at), answer(at))).collect();
+        let (own_logs, hosts) = ([logs[me / 3]].into(), Some(&hosts).filter(|_| me < 3));
+        RollCall::new(NodeId(me), sets[me / 3].into(), (&servers, &own_logs), answers, hosts, confirmed).check()
+    }
+
+    /// The first so many have caught up, and the others are starting.
+    fn running(count: usize) -> [Stage; 6] {
+        std::array::from_fn(|at| if at < count { Stage::CaughtUp } else { Stage::Starting })
+    }
 
     /// Bug 1291.
     #[test]
-    fn a_server_of_the_cut_log_goes_on_only_after_a_mate_with_a_later_catalog() {
-        let set = [0, 1, 2].map(NodeId);
-        let logs = (&[(Publisher::Cuts, set.to_vec())].into(), &[Publisher::Cuts].into());
-        let (damaged, known, history, branched, hosts, confirmed) = Default::default();
-        let cut = SeenCut { epoch: Default::default(), time: 0, cut: Cut(1), branch: None };
-        let check = |catalogs: [u64; 3], stages: [Stage; 3]| {
-            let testimonies = catalogs.map(|catalog| Testimony { catalog, ..Testimony::default() });
-            let answer = |at: usize| Answer {
-                folder: FolderId(at as _),
-                seal: Seal::Intact,
-                damaged: &damaged,
-                incarnation: Incarnation(0),
-                stage: stages[at],
-                has_first_tenure: false,
-                branched: &branched,
-                last_tenure: None,
-                known: &known,
-                history: &history,
-                holdings: Holdings { cut: Some(cut), catalog: 2, has_parked_logs: false },
-                testimony: &testimonies[at],
-                unheard_hosts: &[],
-            };
-            let answers = set.into_iter().zip([0, 1, 2].map(answer)).collect();
-            RollCall::new(set[0], set.into(), logs, answers, Some(&hosts), &confirmed).check()
+    fn a_server_of_the_cut_log_waits_for_a_host_that_any_of_the_three_knows() {
+        let roster = Roster { version: 2, witnesses: ["joined".to_owned()].into(), ..Roster::default() };
+        for (knowing, count) in [(0, 0), (0, 1), (1, 1), (2, 0)] {
+            let mut testimonies = <[Testimony; 6]>::default();
+            testimonies[knowing].roster = Some(roster.clone().into());
+            let waits = Err(Obstacle::UnheardHosts(vec!["joined".to_owned()]));
+            assert_eq!(check(2, running(count), testimonies, &Default::default()), waits);
+        }
+        assert_eq!(check(2, running(0), Default::default(), &Default::default()), Ok(()));
+    }
+
+    /// Bug 1291.
+    #[test]
+    fn a_source_goes_on_only_after_two_servers_of_the_cut_log() {
+        let beside = |count| check(3, running(count), Default::default(), &Default::default());
+        assert_eq!(beside(1), Err(Obstacle::Unheard([1, 2].map(NodeId).into())));
+        assert_eq!(beside(2), Ok(()));
+    }
+
+    /// Bug 1273.
+    #[test]
+    fn a_cut_log_that_goes_on_is_blamed_only_if_nothing_else_is_in_the_way() {
+        let ancestry = Ancestry::new(ClusterId(1), NodeId(3), &History::default()).into();
+        let (entry, position) = (EntryId { term: 1, index: 4 }, Position(3));
+        let (write, mut confirmed) =
+            (ConfirmedWrite { log: SOURCE, entry, position, ancestry }, ConfirmedWrites::default());
+        let history = OwnHistory::recover(&SimulatedDisk::new(0), NodeId(3));
+        confirmed.hear(&Witness::Server(NodeId(0)), &write, &history);
+        let lack = |count, confirmed| {
+            let mut testimonies = <[Testimony; 6]>::default();
+            testimonies[3].cut = Cut(2);
+            match check(3, running(count), testimonies, confirmed) {
+                Err(Obstacle::Loss(Loss::Behind { lacks, .. })) => lacks,
+                other => panic!("{other:?}"),
+            }
         };
-        let waits = Err(Obstacle::OldCatalogs([set[0]].into()));
-        assert_eq!(check([1, 2, 2], [Stage::Starting; 3]), waits);
-        assert_eq!(check([1, 1, 2], [Stage::Starting; 3]), waits);
-        assert_eq!(check([1, 1, 2], [Stage::Starting, Stage::Starting, Stage::CatchingUp]), Ok(()));
-        assert_eq!(check([2, 1, 2], [Stage::Starting; 3]), Ok(()));
+        let (cuts, none) = (Lack::Cuts { has: Cut(1), known: Cut(2) }, ConfirmedWrites::default());
+        assert_eq!(lack(3, &confirmed), Lack::Entries { log: SOURCE, position });
+        assert_eq!([lack(0, &confirmed), lack(3, &none)], [cuts; 2]);
     }
 
     #[test]

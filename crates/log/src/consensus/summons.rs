@@ -9,14 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_protocol::{catalog::FromSupervisor, log::envelope::Notice};
 use cutwater_runtime::{Instant, Io, Link, NodeId};
-use cutwater_topology::Catalog;
+use cutwater_topology::{Catalog, Roster};
 
 #[derive(Default)]
 pub(crate) struct Summons {
-    /// The version of the catalog, its witnesses, and those of them that may have confirmed a write.
-    version: u64,
-    witnesses: BTreeSet<String>,
-    gateway_hosts: BTreeSet<String>,
+    /// That of its host's catalog.
+    roster: Roster,
     /// When each supervisor was last asked for its testimony, and whether that has come.
     asked: BTreeMap<Link, (Instant, bool)>,
     /// Each host has told of all the writes that it had confirmed by then.
@@ -27,9 +25,7 @@ pub(crate) struct Summons {
 
 impl Summons {
     pub(crate) fn follow(&mut self, catalog: &Catalog) {
-        self.version = catalog.version;
-        self.witnesses = catalog.witnesses().map(str::to_owned).collect();
-        self.gateway_hosts = catalog.gateway_witnesses().into_iter().map(str::to_owned).collect();
+        self.roster = catalog.roster();
     }
 
     /// Takes a supervisor's message, or with `None` the end of its link. A host testifies unasked after its first.
@@ -54,13 +50,16 @@ impl Summons {
         }
     }
 
-    /// The hosts that are not waived for a server, and have not testified since it has `greeted` this one. If the `registry` here has a
-    /// later version of the catalog, any host may have a gateway.
-    pub(super) fn unheard(&self, server: NodeId, greeted: Option<Instant>, registry: u64) -> Vec<String> {
+    /// The hosts that are not waived for a server, and have not testified since it has `greeted` this one. If the `latest` roster here is
+    /// not its host's, any host may have a gateway.
+    pub(super) fn unheard(&self, server: NodeId, greeted: Option<Instant>, latest: Option<&Roster>) -> Vec<String> {
         let is_heard = |host: &String| greeted.is_some_and(|greeted| self.testified.get(host) >= Some(&greeted));
         let is_waived = |host: &String| self.waived.get(&server).is_some_and(|hosts| hosts.contains(host));
-        let awaited = if registry > self.version { &self.witnesses } else { &self.gateway_hosts };
-        awaited.iter().filter(|host| !is_heard(host) && !is_waived(host)).cloned().collect()
+        let awaited = match latest.filter(|it| it.version > self.roster.version) {
+            Some(later) => self.roster.witnesses.union(&later.gateway_witnesses).collect(),
+            None => Vec::from_iter(&self.roster.gateway_witnesses),
+        };
+        awaited.into_iter().filter(|host| !is_heard(host) && !is_waived(host)).cloned().collect()
     }
 
     /// Does without these hosts for a server's start.

@@ -15,7 +15,7 @@ use std::{
 
 use cutwater_protocol::{History, SeenCut};
 use cutwater_runtime::{Disk, NodeId};
-use cutwater_topology::{Catalog, Layout};
+use cutwater_topology::{Catalog, Layout, Roster};
 
 use super::TICK;
 
@@ -25,10 +25,8 @@ pub(super) const LISTENING_TIME: Duration = Duration::from_secs(2);
 /// What the hosts have told this process.
 #[derive(Default)]
 pub(crate) struct HostWitnesses {
-    awaited: BTreeSet<String>,
-    /// Those of them that it may do without.
-    retired: BTreeSet<String>,
-    bystanders: BTreeSet<String>,
+    /// That of its host's catalog.
+    roster: Roster,
     /// What is left of the time in which it waits for all bystanders.
     patience: Duration,
     heard: BTreeMap<String, BTreeSet<SeenCut>>,
@@ -48,9 +46,7 @@ impl HostWitnesses {
     }
 
     pub(crate) fn follow(&mut self, catalog: &Catalog) {
-        self.awaited = catalog.witnesses().chain(catalog.retired()).map(str::to_owned).collect();
-        self.retired = catalog.retired().map(str::to_owned).collect();
-        self.bystanders = catalog.bystanders().into_iter().map(str::to_owned).collect();
+        self.roster = catalog.roster();
     }
 
     pub(crate) fn hear(&mut self, host: String, seen: Vec<SeenCut>, histories: Vec<History>) {
@@ -75,12 +71,17 @@ impl HostWitnesses {
         }
     }
 
-    pub(super) fn unheard(&self, are_all_sealed: bool) -> Vec<String> {
-        let heard = self.bystanders.iter().filter(|&host| self.heard.contains_key(host)).count();
-        let are_enough = self.patience.is_zero() && 2 * heard >= self.bystanders.len();
-        let is_spared = |host: &String| self.retired.contains(host) || are_enough && self.bystanders.contains(host);
-        let is_settled = |host: &String| self.heard.contains_key(host) || are_all_sealed && is_spared(host);
-        self.awaited.iter().filter(|host| !is_settled(host)).cloned().collect()
+    /// Those that it waits for by its own roster, or by any later one that is `known`.
+    pub(super) fn unheard<'a>(&'a self, known: impl Iterator<Item = &'a Roster>, are_all_sealed: bool) -> Vec<String> {
+        let unheard_of = |Roster { witnesses, bystanders, retired, .. }: &'a Roster| {
+            let heard = bystanders.iter().filter(|&host| self.heard.contains_key(host)).count();
+            let are_enough = self.patience.is_zero() && 2 * heard >= bystanders.len();
+            let is_spared = move |host: &String| retired.contains(host) || are_enough && bystanders.contains(host);
+            let is_settled = move |host: &String| self.heard.contains_key(host) || are_all_sealed && is_spared(host);
+            witnesses.iter().chain(retired).filter(move |host| !is_settled(host))
+        };
+        let rosters = known.filter(|it| it.version > self.roster.version).chain([&self.roster]);
+        BTreeSet::from_iter(rosters.flat_map(unheard_of)).into_iter().cloned().collect()
     }
 
     /// The hosts whose logs have gone on with a predecessor of a `server` that has this history.
@@ -142,6 +143,8 @@ impl Waiver<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::iter::empty;
+
     use cutwater_runtime::simulated::SimulatedDisk;
 
     use super::*;
@@ -149,17 +152,17 @@ mod tests {
     #[test]
     fn it_does_without_bystanders_only_after_its_patience_and_once_half_have_answered() {
         let mut witnesses = HostWitnesses::new(&SimulatedDisk::new(0), &Layout::default(), TICK).unwrap();
-        witnesses.bystanders = ["a", "b", "c", "d"].map(str::to_owned).into();
-        witnesses.awaited = &witnesses.bystanders | &["gateway", "retired"].map(str::to_owned).into();
-        witnesses.retired = ["retired".to_owned()].into();
+        witnesses.roster.bystanders = ["a", "b", "c", "d"].map(str::to_owned).into();
+        witnesses.roster.witnesses = &witnesses.roster.bystanders | &["gateway".to_owned()].into();
+        witnesses.roster.retired = ["retired".to_owned()].into();
         let hear = |witnesses: &mut HostWitnesses, host: &str| witnesses.hear(host.to_owned(), Vec::new(), Vec::new());
         ["a", "b"].into_iter().for_each(|host| hear(&mut witnesses, host));
-        assert_eq!(witnesses.unheard(true), ["c", "d", "gateway"]);
+        assert_eq!(witnesses.unheard(empty(), true), ["c", "d", "gateway"]);
         witnesses.tick();
-        assert_eq!(witnesses.unheard(true), ["gateway"]);
-        assert_eq!(witnesses.unheard(false), ["c", "d", "gateway", "retired"]);
+        assert_eq!(witnesses.unheard(empty(), true), ["gateway"]);
+        assert_eq!(witnesses.unheard(empty(), false), ["c", "d", "gateway", "retired"]);
         witnesses.heard.remove("b");
-        assert_eq!(witnesses.unheard(true), ["b", "c", "d", "gateway"]);
+        assert_eq!(witnesses.unheard(empty(), true), ["b", "c", "d", "gateway"]);
     }
 
     #[test]
@@ -167,11 +170,11 @@ mod tests {
         let (disk, hosts) = (SimulatedDisk::new(0), ["gone".to_owned()]);
         Waiver(&disk).give(&hosts).unwrap();
         let mut witnesses = HostWitnesses::new(&disk, &Layout::default(), Duration::ZERO).unwrap();
-        witnesses.awaited = hosts.clone().into();
+        witnesses.roster.witnesses = hosts.clone().into();
         witnesses.waive(&Waiver(&disk).take().unwrap());
-        assert!(witnesses.unheard(true) == hosts && !Waiver(&disk).was_taken().unwrap());
+        assert!(witnesses.unheard(empty(), true) == hosts && !Waiver(&disk).was_taken().unwrap());
         Waiver(&disk).give(&hosts).unwrap();
         witnesses.waive(&Waiver(&disk).take().unwrap());
-        assert!(witnesses.unheard(true).is_empty() && Waiver(&disk).was_taken().unwrap());
+        assert!(witnesses.unheard(empty(), true).is_empty() && Waiver(&disk).was_taken().unwrap());
     }
 }

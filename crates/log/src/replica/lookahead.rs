@@ -5,7 +5,11 @@
 
 use std::io;
 
-use cutwater_protocol::{EntryId, catalog::CatalogTag, log::Command};
+use cutwater_protocol::{
+    EntryId,
+    catalog::{CatalogTag, StoredCatalog},
+    log::Command,
+};
 
 use super::{ApplierSlot, Replica, TASK_BYTES};
 use crate::machine::{Cuts, Effects, State, StateMachine, decode_entry, slices::Part};
@@ -17,6 +21,8 @@ pub(super) enum Lookahead {
         end: EntryId,
         /// The one that was applied, and that of each later entry, even if it will have no effect.
         catalogs: Vec<CatalogTag>,
+        /// The first of those with the highest version.
+        latest: StoredCatalog,
         partial_entry: Vec<u8>,
     },
 }
@@ -31,7 +37,8 @@ impl Lookahead {
                 partial_entry,
             }))),
             StateMachine::Registry(registry) => {
-                Some(Lookahead::Registry { end: head.end, catalogs: vec![registry.catalog.stored.tag], partial_entry })
+                let latest = registry.catalog.stored.clone();
+                Some(Lookahead::Registry { end: head.end, catalogs: vec![latest.tag], latest, partial_entry })
             }
             StateMachine::Source(_) => None,
         }
@@ -45,15 +52,18 @@ impl Lookahead {
     }
 
     fn extend(&mut self, next: EntryId, data: &[u8]) {
-        let (end, catalogs, partial_entry) = match self {
+        let (end, catalogs, latest, partial_entry) = match self {
             Lookahead::Cuts(state) => return drop(state.apply(next, data, &mut Effects::default())),
-            Lookahead::Registry { end, catalogs, partial_entry } => (end, catalogs, partial_entry),
+            Lookahead::Registry { end, catalogs, latest, partial_entry } => (end, catalogs, latest, partial_entry),
         };
         *end = next;
         if let Some(data) = Part::assemble(partial_entry, data).filter(|data| !data.is_empty())
             && let Command::SetCatalog(change) | Command::ResumeCatalog(change) = decode_entry(&data)
         {
             catalogs.push(change.catalog.tag);
+            if change.catalog.tag.version > latest.tag.version {
+                *latest = change.catalog;
+            }
         }
     }
 }
@@ -84,5 +94,10 @@ impl Replica {
     /// The catalogs that it has looked ahead to, if this is the registry.
     pub(crate) fn catalogs_ahead(&self) -> &[CatalogTag] {
         if let Some(Lookahead::Registry { catalogs, .. }) = &self.lookahead { catalogs } else { &[] }
+    }
+
+    /// The latest of those.
+    pub(crate) fn latest_catalog_ahead(&self) -> Option<&StoredCatalog> {
+        if let Some(Lookahead::Registry { latest, .. }) = &self.lookahead { Some(latest) } else { None }
     }
 }

@@ -1,11 +1,11 @@
 //! What a log server says in a [roll call](crate::consensus), and what it tells the operator while it waits.
 
-use std::{collections::BTreeSet, io, time::Duration};
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use cutwater_log_client::cut_follower::slot;
 use cutwater_protocol::{ConfirmedWrite, SeenCut, Succession, Waiting};
 use cutwater_runtime::{Event, Instant, Io, Link, NodeId};
-use cutwater_topology::{Catalog, Publisher, SourceId};
+use cutwater_topology::{Catalog, Publisher, Roster, SourceId};
 
 use super::LogServer;
 use crate::{
@@ -117,8 +117,20 @@ impl LogServer {
             logs_moved_in: self.catalog.logs.changed_in,
             are_logs_moving: self.catalog.logs.moving.is_some(),
             successions: self.successions.clone(),
+            roster: self.latest_roster(),
         };
         self.peers.set_testimony(testimony);
+    }
+
+    /// If it hears the hosts: the roster of its host's catalog, or of a later one in its replica of the registry.
+    fn latest_roster(&mut self) -> Option<Arc<Roster>> {
+        self.peers.summons.as_ref()?;
+        let logged = self.replicas.iter().take(2).find_map(Replica::latest_catalog_ahead);
+        let later = logged.filter(|it| it.tag.version > self.catalog.version);
+        let basis = (self.catalog.version, later.map(|it| it.tag));
+        self.roster.take_if(|(of, _)| *of != basis);
+        let read = || later.and_then(|it| self.catalog.roster_in(&it.bytes)).unwrap_or_else(|| self.catalog.roster());
+        Some(self.roster.get_or_insert_with(|| (basis, read().into())).1.clone())
     }
 
     /// Notes the confirmed writes that it has heard of, but for those of its own logs, which would go back with the notes.

@@ -86,34 +86,6 @@ impl Catalog {
         Ok((!is_same).then_some(next))
     }
 
-    /// The hosts that a start of the cut log waits for: those that have run since they joined or retired, and are not drained.
-    pub fn witnesses(&self) -> impl Iterator<Item = &str> {
-        let undrained = self.layout.hosts.iter().filter(|member| !self.layout.is_drained(member));
-        undrained.map(|member| &*member.host.name).filter(|host| !self.is_joining(host))
-    }
-
-    /// Those of the [witnesses](Catalog::witnesses) that have a gateway or have had one. No other has confirmed a write.
-    pub fn gateway_witnesses(&self) -> BTreeSet<&str> {
-        let present = BTreeSet::from_iter(self.layout.gateways().into_iter().map(|id| &*self.layout.node(id).host));
-        self.witnesses()
-            .filter(|&host| present.contains(host) || self.past.former_gateway_hosts.contains(host))
-            .collect()
-    }
-
-    /// Those that have no log server, and have had no gateway.
-    pub fn bystanders(&self) -> BTreeSet<&str> {
-        let servers = self.layout.nodes.values().filter(|node| matches!(node.kind, NodeKind::Log { .. }));
-        let mut needed = self.gateway_witnesses();
-        needed.extend(servers.map(|node| &*node.host));
-        self.witnesses().filter(|host| !needed.contains(host)).collect()
-    }
-
-    /// The hosts that have retired, and are not drained.
-    pub fn retired(&self) -> impl Iterator<Item = &str> {
-        let retired = self.layout.hosts.iter().filter(|member| self.past.retired.contains(&member.host.name));
-        retired.filter(|member| !self.layout.is_drained(member)).map(|member| &*member.host.name)
-    }
-
     /// Has no start on sealed folders wait for these hosts, which are dead and have neither a log server nor a gateway. One that returns joins again.
     pub fn retire(&self, hosts: &[&str]) -> Catalog {
         let mut next = self.next();
@@ -121,11 +93,6 @@ impl Catalog {
         next.past.retired.extend(hosts.iter().map(|&host| host.to_owned()));
         next.past.former_gateway_hosts.retain(|host| !hosts.contains(&&**host));
         next
-    }
-
-    /// Whether a host has asked to join or has retired, and has yet to be heard running. It may have failed, or have been given up.
-    pub fn is_joining(&self, host: &str) -> bool {
-        self.past.joining.contains(host)
     }
 
     /// Records that these hosts have been heard running. `None` if none of them is joining.

@@ -25,6 +25,7 @@ mod recovering;
 mod removals;
 mod restoring;
 mod revocations;
+mod roster;
 mod stored;
 
 use std::{
@@ -47,6 +48,7 @@ pub use self::{
     logs::{Arrival, LogMove, LogPlaces, LogSet, Place},
     removals::HasFacts,
     revocations::{ProviderLead, Revocations, Revoked, TooManyRevocations},
+    roster::Roster,
 };
 use crate::{
     Cut, Declaration, Definition, Epoch, FORMAT, Incompatibility, Layout, Network, Node, NodeKind, PlacementError,

@@ -8,7 +8,7 @@ use std::{convert::Infallible, sync::Arc};
 use cutwater_runtime::Fatal;
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, numbering::Ids};
+use super::{Catalog, Roster, numbering::Ids};
 use crate::{Definition, Network, OLDEST_SPOKEN_FORMAT, definition::Omitted};
 
 const FORMATS_OF_0_2: std::ops::RangeInclusive<u32> = 4..=6;
@@ -71,6 +71,11 @@ impl Catalog {
     /// The version that brought the latest revocation of a stored form. Nothing is compiled.
     pub fn revoked_in(bytes: &[u8]) -> Option<u64> {
         Some(Catalog::decompress(bytes).ok()?.revocations.version)
+    }
+
+    /// The roster of a stored form, if that is of this one's cluster. Nothing is compiled.
+    pub fn roster_in(&self, bytes: &[u8]) -> Option<Roster> {
+        Catalog::decompress(bytes).ok().filter(|stored| stored.cluster == self.cluster).map(|stored| stored.roster())
     }
 
     /// Reads the stored form. It compiles only the revisions that a `known` catalog lacks, and takes over its limits.

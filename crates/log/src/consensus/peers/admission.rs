@@ -341,9 +341,10 @@ impl Peers {
     pub(super) fn hello(&self, peer: NodeId) -> Standing {
         let mut hello = self.pending_standing(peer);
         hello.history.branches = self.own.for_peer(peer).map(|all| all.map(|(id, it)| (id, it.clone())).collect());
-        let Testimony { heads, successions, .. } = &self.testimony;
+        let Testimony { heads, successions, roster, .. } = &self.testimony;
         let heads = self.for_peer(peer, heads).into_iter().map(|(&log, &head)| (log, head)).collect();
-        Standing { testimony: Testimony { heads, successions: successions.clone(), ..self.testimony }, ..hello }
+        let (successions, roster) = (successions.clone(), roster.clone().filter(|_| self.peers[&peer].holds_cuts));
+        Standing { testimony: Testimony { heads, successions, roster, ..self.testimony }, ..hello }
     }
 
     /// What a map has for the logs that a peer wants to hear of in a roll call. It goes through the few, be those its own or the peer's.

@@ -18,7 +18,8 @@ impl Peers {
             summons.send(io, latest);
         }
         if self.hosts.is_some()
-            || starting().any(|(node, since)| !summons.unheard(node, Some(since), self.holdings.catalog).is_empty())
+            || starting()
+                .any(|(node, since)| !summons.unheard(node, Some(since), self.testimony.roster.as_deref()).is_empty())
         {
             let waived = Waiver(&*io.disk()).take()?;
             self.hosts.iter_mut().for_each(|hosts| hosts.waive(&waived));
@@ -31,7 +32,7 @@ impl Peers {
     /// The hosts that may know of writes to a peer's logs which this server does not, given when that peer has `greeted` it.
     pub(super) fn unheard_hosts(&self, node: NodeId, greeted: Option<Instant>) -> Vec<String> {
         let summons = self.summons.as_ref().filter(|_| !self.peers[&node].holds_cuts);
-        summons.map_or(Vec::new(), |it| it.unheard(node, greeted, self.holdings.catalog))
+        summons.map_or(Vec::new(), |it| it.unheard(node, greeted, self.testimony.roster.as_deref()))
     }
 }
 
