@@ -60,4 +60,28 @@ The worst case of an earlier design is scripted in `log/tests/logs/resuming.rs`:
 ## The cost
 
 One `pwrite` to memory for each batch, and ten more bytes in each record of a length. A start in which a server could have resumed takes one more round trip. A file of 4 KiB stays in memory for each log server's folder until the next boot.
-A second kill between the claim and the grant, which is one round trip, leaves a server without a note that counts.
+
+## An arbiter
+
+Bugs [1061](bugs/bug-1061-a-note-named-the-mate-that-died.md), [1062](bugs/bug-1062-any-move-voided-a-note.md) and [1063](bugs/bug-1063-a-start-outdated-its-note.md) each voided a sound note. No one rule covers all three.
+The last two were flaws of bookkeeping: a note now names its logs, and is written ahead of each step of a start. The first is a matter of quorums. Any two uses of one note must meet in a process that has not gone back, and the two mates alone cannot give that if either may be dead.
+
+| option | why not, or why |
+|---|---|
+| Either mate may vouch, and a machine with restored memory must always reboot. | It gives up a promise of the fault model for availability. |
+| The other mate takes the role over after a silence. | The first may be only cut off. Both would have to count on the other's death. |
+| A server compares its machine's uptime with its mate's, to see whether it was restored. | A clone may lag by nothing, and no other rule for durability rests on a clock. |
+| A majority of the hosts vouches. | It needs more hosts to be up than the log does, and links from each to every log server. |
+| **One process on a fourth host grants the claim, and then either mate.** | Chosen. It needs no new link and no disk. |
+
+For the cut log's servers the arbiter is a supervisor, and for any other it is a server of the cut log. A note names the process by a random id, so one that has restarted and forgotten its grants is never asked.
+A server names one only while both mates run and neither is leaving. Beside a mate that is already down it names the other, as before, and so depends on no third.
+
+The model has the arbiter, grants that their process never hears, and starts that are cut short. All of these are safe.
+
+| faults, beside lost disks | moves | starts | states |
+|---|---|---|---|
+| machines are replaced under their names, and run on | 0; 1 | 3; 2 | 2,677,945; 3,425,088 |
+| a stopped machine is restored or cloned with its memory | 0; 1 | 2; 2 | 463,229; 2,806,685 |
+
+It loses the write if a mate may vouch without the arbiter, if an arbiter that has restarted counts, or if any tenure up to a noted claim passes for unused.

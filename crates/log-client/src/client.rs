@@ -221,6 +221,7 @@ impl<T> Client<T> {
             | Notice::Probed(..)
             | Notice::LatestCut(_)
             | Notice::Summons
+            | Notice::Claim(_)
             | Notice::Undone(_)
             | Notice::WriteUndone(_) => {
                 return Err(Fatal::protocol("a notice that is for supervisors"));

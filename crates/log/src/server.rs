@@ -150,17 +150,19 @@ pub struct LogServer {
     noted_writes: NotedWrites,
     /// The moves that its host had heard of at the start, and that its catalog lacked.
     successions: Vec<Succession>,
-    /// The latest that it knows, with the version of its catalog and the later one that it was read from.
-    roster: Option<((u64, Option<CatalogTag>), Arc<Roster>)>,
+    /// The latest that it knows.
+    roster: Option<Arc<Roster>>,
+    /// The version of its catalog by then, and the later one in its registry, if any.
+    roster_basis: (u64, Option<CatalogTag>),
     /// Whether its folder has the files of a source that its catalog lacks.
     has_parked_logs: bool,
     cutter: Option<Cutter>,
     reporter: Reporter,
     /// Each client's link, with its nonce.
     clients: BTreeMap<Link, u64>,
-    /// As those have been told, and the version of the history that it is of.
+    /// As those have been told, and the version and the first log of the history that it is of.
     ancestry: Option<Arc<Ancestry>>,
-    ancestry_version: Option<u64>,
+    ancestry_version: Option<(u64, Option<Publisher>)>,
     /// The replica that is being compacted, or was last.
     compacting: usize,
     /// How often that has come round.
@@ -186,11 +188,11 @@ impl LogServer {
         let (layout, mut outlet) = (catalog.layout.clone(), Outlet::default());
         check_not_retired(io)?;
         let identity = Identity::recover(io)?;
-        let (replicas, wal, found) = startup::recover(io, &catalog, me, &mut outlet)?;
+        let (replicas, wal, notepad) = startup::recover(io, &catalog, me, &mut outlet)?;
         let has_entries = replicas.iter().any(|replica| replica.group.store().end().index > 0);
         let Doubts(damaged) = Doubts::of_files(&catalog, me, survey::refilling(&*io.disk())?.iter());
         let mut peers = Peers::new(io, &layout, me, identity, has_entries, damaged, settings.may_found)?;
-        peers.inherit_note(io, found, wal.end())?;
+        peers.inherit_note(io, notepad, wal.end())?;
         let has_cut_log = replicas.first().is_some_and(|replica| replica.log == Publisher::Cuts);
         if has_cut_log && settings.hears_hosts {
             peers.hosts.insert(HostWitnesses::new(&*io.disk(), &layout, settings.move_after)?).follow(&catalog);
@@ -231,6 +233,7 @@ impl LogServer {
             noted_writes,
             successions: Vec::new(),
             roster: None,
+            roster_basis: (0, None),
             reporter: Reporter::new(&catalog),
             cut_dispatcher: CutDispatcher::new(layout.clone(), me),
             disk: DiskAdmission::new(&catalog.network().limits, io.disk().volume()),
@@ -283,6 +286,9 @@ impl LogServer {
         if let Some(FromSupervisor::Confirmed { host, writes }) = &mut message {
             writes.retain(|write| Some(write.ancestry.cluster) == self.peers.cluster());
             writes.iter().for_each(|write| self.peers.hear_confirmed(&Witness::Host(host.clone()), write));
+        }
+        if let Some(FromSupervisor::Arbiter { host, word }) = &message {
+            self.peers.hear_arbiter(io.now(), host, *word, Some(link));
         }
         self.peers.summons.iter_mut().for_each(|summons| summons.hear(io.now(), link, message.as_ref()));
         self.testimonies.handle(io, link, message.as_mut(), &self.cut_dispatcher, &self.peers);
@@ -659,8 +665,8 @@ impl Role for LogServer {
         let is_covered =
             |&(index, replica): &(_, &Replica)| self.resting.contains(index) || replica.group.is_covered_by_wal();
         let own = self.replicas.iter().enumerate().filter(|(_, replica)| !self.is_foreign(replica));
-        let (logs, generation) = (own.take_while(is_covered).count(), self.moving.concluded);
-        self.peers.cover(io, Coverage { wal: self.wal.end(), logs, generation }, &self.catalog.leaving)?;
+        let (last, generation) = (own.take_while(is_covered).last().map(|(_, it)| it.log), self.moving.concluded);
+        self.peers.cover(io, Coverage { wal: self.wal.end(), last, generation }, &self.catalog.leaving)?;
         self.peers.save(io, have_recovered)?;
         self.follow_peers(io.now())?;
         self.deliver_recovery_messages(io)?;

@@ -12,12 +12,12 @@ use cutwater_stream::{Outlet, Policy, Stream};
 use cutwater_topology::{Catalog, Publisher};
 
 use crate::{
-    consensus::{Group, Members, first_term, is_of_another_server, read_history},
+    consensus::{Group, Members, Notepad, first_term, is_of_another_server, read_history},
     machine::{Effects, State, StateMachine},
     recorded_relations::RecordedRelations,
     replica::{Replica, examine},
     storage::{
-        LogFiles, LogStore, NAMES_DRAFT, Parking, Snapshot, SourceNames, Wal, WalEnd, departures, read_source_names,
+        LogFiles, LogStore, NAMES_DRAFT, Parking, Snapshot, SourceNames, Wal, departures, read_source_names,
         side_by_side, survey, write_source_names,
     },
 };
@@ -39,13 +39,13 @@ pub fn make_room(disk: &dyn Disk) -> io::Result<()> {
 }
 
 /// Reads back this server's logs, in their order, and offers their streams. All that was read is durable afterwards.
-/// It also gives where the write-ahead log was found to end.
+/// It also gives the last process's note, if the write-ahead log was found to reach that.
 pub(crate) fn recover(
     io: &mut dyn Io,
     catalog: &Catalog,
     me: NodeId,
     outlet: &mut Outlet,
-) -> Result<(Vec<Replica>, Wal, WalEnd), Fatal> {
+) -> Result<(Vec<Replica>, Wal, Notepad), Fatal> {
     let disk = io.disk();
     if let Some(file) = survey::survey(&*disk)?.first() {
         return Err(Fatal::BadFile(file.to_string()));
@@ -87,14 +87,15 @@ pub(crate) fn recover(
         }
         replicas.push(Replica::new(log, group, state)?);
     }
-    let found = wal.end();
-    wal.finish_first_checkpoint(io.random(), &archives)?;
+    let writer = io.random();
+    let notepad = Notepad::inherit(io, wal.end(), writer)?;
+    wal.finish_first_checkpoint(writer, &archives)?;
     // The old files must be gone for good before anything new is written.
     disk.sync_names()?;
     save_source_names(&*disk, &replicas)?;
     unparked.iter().try_for_each(LogFiles::remove_parked)?;
     disk.sync_names()?;
-    Ok((replicas, wal, found))
+    Ok((replicas, wal, notepad))
 }
 
 /// Whether a folder has the files of a source that is none of these replicas, as its host's catalog is behind.

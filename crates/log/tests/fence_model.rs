@@ -18,8 +18,19 @@ use foldhash::HashMap;
 const PROCESSES: [(usize, u8); 6] = [(0, 0), (1, 0), (2, 0), (0, 1), (1, 1), (0, 0)];
 const CLONE: usize = 5;
 
-/// An incarnation, how often that had restarted, and how often the process has been resumed since.
+/// An incarnation, how often that had restarted, and the start that has resumed it since.
 type Tenure = (u8, u8, u8);
+
+/// The voucher that is no seat.
+const ARBITER: u8 = 3;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Note {
+    tenure: Tenure,
+    voucher: u8,
+    /// A bit for each start that has claimed a tenure by it, and was cut short.
+    claims: u8,
+}
 
 /// What a search allows.
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,6 +39,10 @@ struct Faults {
     restarts: u8,
     /// Whether processes leave notes.
     notes: bool,
+    /// Whether a note may name an arbiter.
+    arbiter: bool,
+    /// Whether a start may be cut short, before or after its grants.
+    cuts_short: bool,
     /// Whether a machine may be restored with its memory to a time at which its server was stopped. The first may be cloned so too.
     restores: bool,
     /// The same for a time at which its server ran.
@@ -57,8 +72,12 @@ enum Rule {
     Folder,
     /// Only a process that had recovered leaves a note.
     Recovered,
-    /// A note names one mate, and no other can vouch for it.
+    /// A note names one mate or an arbiter, and counts only with that one's grant.
     OneVoucher,
+    /// An arbiter that has restarted is not the one that a note names.
+    SameArbiter,
+    /// Of the tenures after a note's, only those that it lists as claimed count as unused.
+    ListedClaims,
     /// That mate vouches only if it knows of no later tenure, and then knows of one.
     Latest,
     /// Before a move the two that stay shut the leaver out, and so their notes do not name it.
@@ -73,8 +92,8 @@ struct Process {
     starts: u8,
     /// That which it has, or will take unless it resumes.
     tenure: Tenure,
-    /// Until it has one: its predecessor's, and the seat that is to vouch.
-    note: Option<(Tenure, u8)>,
+    /// Until it has one.
+    note: Option<Note>,
     /// The latest tenure that it knows of each seat.
     known: [Tenure; 3],
     /// The incarnations in the oldest layout that names it, which is what it knows without a disk.
@@ -94,6 +113,8 @@ struct State {
     processes: [Process; 6],
     /// A machine's snapshot, with its memory.
     image: Option<(u8, Process)>,
+    /// The last tenure that the arbiter has granted in each seat.
+    granted: [Tenure; 3],
     is_acknowledged: bool,
     /// The process whose disk was lost, until it has recovered. One that is replaced first may never do so.
     damaged: Option<u8>,
@@ -113,10 +134,16 @@ enum Step {
     Replicate(usize, usize),
     Restart(usize),
     LoseDisk(usize),
-    /// A restart with a note that names this seat.
+    /// A restart with a note that names this voucher.
     Crash(usize, u8),
     /// The second vouches for the first.
     Resume(usize, usize),
+    /// The same, but the first has yet to hear that.
+    Grant(usize, usize),
+    Arbitrate(usize),
+    RestartArbiter,
+    /// A restart of a process that has claimed a tenure by its note.
+    CutShort(usize),
     Snapshot(usize),
     /// Starts the snapshot on this machine.
     Restore(usize),
@@ -130,7 +157,13 @@ fn steps(faults: Faults) -> Vec<Step> {
     let mut steps = Vec::from_iter(pairs.clone().flat_map(of_pair));
     steps.extend(all().flat_map(|a| [Step::Move(a), Step::Restart(a), Step::LoseDisk(a)]));
     if faults.notes {
-        steps.extend(pairs.flat_map(|(a, b)| [Step::Crash(a, PROCESSES[b].0 as u8), Step::Resume(a, b)]));
+        steps.extend(pairs.clone().flat_map(|(a, b)| [Step::Crash(a, PROCESSES[b].0 as u8), Step::Resume(a, b)]));
+    }
+    if faults.arbiter {
+        steps.extend(all().flat_map(|a| [Step::Crash(a, ARBITER), Step::Arbitrate(a), Step::RestartArbiter]));
+    }
+    if faults.cuts_short {
+        steps.extend(pairs.map(|(a, b)| Step::Grant(a, b)).chain(all().map(Step::CutShort)));
     }
     if faults.restores || faults.restores_running {
         steps.extend(all().flat_map(|a| [Step::Snapshot(a), Step::Restore(a)]));
@@ -143,7 +176,14 @@ impl State {
         let first =
             Process { exists: true, has_tenure: true, takes_part: true, has_joined: true, ..Process::default() };
         let processes = std::array::from_fn(|at| if at < 3 { first } else { Process::default() });
-        State { processes, image: None, is_acknowledged: false, damaged: None, restarts_left }
+        State {
+            processes,
+            image: None,
+            granted: Default::default(),
+            is_acknowledged: false,
+            damaged: None,
+            restarts_left,
+        }
     }
 
     /// The state after a step, if that can be taken.
@@ -207,9 +247,21 @@ impl State {
                 let Process { has_tenure, takes_part, tenure, .. } = self.processes[at];
                 require(takes_part || has_tenure && !holds(Rule::Recovered))?;
                 self = self.after(Step::Restart(at), faults, without)?;
-                self.processes[at].note = Some((tenure, voucher));
+                self.processes[at].note = Some(Note { tenure, voucher, claims: 0 });
             }
             Step::Resume(at, by) => self.resume(at, by, without)?,
+            Step::Grant(at, by) => _ = self.grant(at, by, without)?,
+            Step::Arbitrate(at) => {
+                let (note, seat) = (self.processes[at].note.filter(|it| it.voucher == ARBITER)?, PROCESSES[at].0);
+                require(self.granted[seat] < note.tenure || self.is_unused(at, self.granted[seat], without))?;
+                self.granted[seat] = self.claim(at)?;
+            }
+            Step::RestartArbiter => self.granted = require(!holds(Rule::SameArbiter)).map(|()| Default::default())?,
+            Step::CutShort(at) => {
+                let (note, starts) = (self.processes[at].note?, self.processes[at].starts);
+                self = self.after(Step::Restart(at), faults, without)?;
+                self.processes[at].note = Some(Note { claims: note.claims | 1 << starts, ..note });
+            }
             Step::Snapshot(at) => {
                 let process = self.processes[at];
                 require(self.image.is_none() && (process.note.is_some() || faults.restores_running && process.exists))?;
@@ -236,14 +288,35 @@ impl State {
         Some(())
     }
 
-    fn resume(&mut self, at: usize, by: usize, without: Option<Rule>) -> Option<()> {
-        let (seat, (before, voucher)) = (PROCESSES[at].0, self.processes[at].note?);
-        require(usize::from(voucher) == PROCESSES[by].0 || without == Some(Rule::OneVoucher))?;
+    /// The tenure that a process claims by its note.
+    fn claim(&self, at: usize) -> Option<Tenure> {
+        let Process { note, starts, .. } = self.processes[at];
+        note.map(|note| (note.tenure.0, note.tenure.1, starts))
+    }
+
+    /// Whether a process takes it that none has run under a tenure since its note was left.
+    fn is_unused(&self, at: usize, tenure: Tenure, without: Option<Rule>) -> bool {
+        let Process { note: Some(note), starts, .. } = self.processes[at] else { return false };
+        let claims = note.claims | 1 << starts;
+        let is_claimed = claims >> tenure.2 & if without == Some(Rule::ListedClaims) { !0 } else { 1 } != 0;
+        tenure == note.tenure || (tenure.0, tenure.1) == (note.tenure.0, note.tenure.1) && is_claimed
+    }
+
+    fn grant(&mut self, at: usize, by: usize, without: Option<Rule>) -> Option<Tenure> {
+        let (seat, voucher, claim) = (PROCESSES[at].0, self.processes[at].note?.voucher, self.claim(at)?);
+        let is_named = usize::from(voucher) == PROCESSES[by].0 || voucher == ARBITER && self.granted[seat] == claim;
+        require(is_named || without == Some(Rule::OneVoucher))?;
         require(self.processes[by].takes_part && self.processes[at].known[PROCESSES[by].0] <= self.tenure(by))?;
         let latest = self.processes[by].known[seat];
-        require(latest == before || without == Some(Rule::Latest))?;
+        require(self.is_unused(at, latest, without) || without == Some(Rule::Latest))?;
+        self.learn(by, seat, claim, true);
+        Some(claim.max(latest))
+    }
+
+    fn resume(&mut self, at: usize, by: usize, without: Option<Rule>) -> Option<()> {
+        let tenure = self.grant(at, by, without)?;
         let process = &mut self.processes[at];
-        (process.tenure, process.note, process.heard) = ((latest.0, latest.1, latest.2 + 1), None, [false; 3]);
+        (process.tenure, process.note, process.heard) = (tenure, None, [false; 3]);
         (process.has_tenure, process.takes_part) = (true, true);
         self.damaged.take_if(|damaged| usize::from(*damaged) == at);
         self.greet(at, by, without)
@@ -364,6 +437,11 @@ fn restoring(moves: usize, restarts: u8) -> Faults {
     Faults { notes: true, restores: true, ..plain(moves, restarts) }
 }
 
+/// The same with an arbiter, and with starts that are cut short.
+fn with_all(faults: Faults) -> Faults {
+    Faults { arbiter: true, cuts_short: true, ..faults }
+}
+
 #[test]
 fn no_order_of_moves_restarts_and_lost_disks_loses_the_write() {
     for (moves, restarts) in [(1, 3), (2, 1)] {
@@ -398,7 +476,7 @@ fn each_rule_is_needed() {
 
 #[test]
 fn no_process_that_resumes_loses_the_write() {
-    for faults in [replacing(0, 3), replacing(1, 1), restoring(0, 2)] {
+    for faults in [replacing(0, 3), with_all(replacing(1, 1)), with_all(restoring(0, 2))] {
         println!("{faults:?}: {} states", search(faults, None).unwrap());
     }
 }
@@ -412,6 +490,14 @@ fn nor_does_one_after_more_restarts() {
 }
 
 #[test]
+#[ignore = "it takes minutes, and some gigabytes"]
+fn nor_does_one_with_an_arbiter_or_after_a_start_that_was_cut_short() {
+    for faults in [replacing(0, 3), replacing(1, 2), restoring(1, 2), restoring(0, 3)].map(with_all) {
+        println!("{faults:?}: {} states", search(faults, None).unwrap());
+    }
+}
+
+#[test]
 fn each_rule_of_notes_is_needed() {
     use Rule::*;
     for (rule, faults) in [
@@ -419,6 +505,8 @@ fn each_rule_of_notes_is_needed() {
         (Recovered, replacing(0, 2)),
         (OneVoucher, restoring(0, 2)),
         (Latest, restoring(0, 2)),
+        (SameArbiter, Faults { arbiter: true, ..restoring(0, 2) }),
+        (ListedClaims, Faults { cuts_short: true, ..restoring(0, 2) }),
     ] {
         println!("without {rule:?}: {:?}", search(faults, Some(rule)).expect_err("a way to lose the write"));
     }
@@ -430,9 +518,34 @@ fn asks_a_leftover(faults: Faults, without: Option<Rule>) -> bool {
     use Step::*;
     let before = [Move(3), Greet(1, 3), Greet(2, 3), Answer(1, 3), Crash(2, 0), Snapshot(2)];
     let after = [Greet(1, 2), Greet(3, 2), Answer(2, 3), Write(1, 3), Restore(2), Resume(2, 0)];
-    let take = |state: State, step| state.after(step, faults, without);
-    let end = before.into_iter().chain(after).try_fold(State::start(faults.restarts), take);
-    end.is_some_and(|state| state.has_lost_the_write())
+    loses_the_write(&[before, after].concat(), faults, without)
+}
+
+fn loses_the_write(steps: &[Step], faults: Faults, without: Option<Rule>) -> bool {
+    let take = |state: State, &step| state.after(step, faults, without);
+    steps.iter().try_fold(State::start(faults.restarts), take).is_some_and(|state| state.has_lost_the_write())
+}
+
+/// Bug 1061 on three hosts. To the first server and the second, this is the death of the third. To the first and the third, it is that of the
+/// second. No rule lets both pairs go on.
+#[test]
+fn without_an_arbiter_only_one_mate_may_vouch() {
+    use Step::*;
+    let steps = [Crash(0, 1), Snapshot(0), Resume(0, 1), Write(0, 1), Restore(0), Resume(0, 2)];
+    assert!(loses_the_write(&steps, restoring(0, 2), Some(Rule::OneVoucher)));
+    assert!(!loses_the_write(&steps, restoring(0, 2), None));
+}
+
+/// Bug 1370. After a reboot nothing shows whether a folder has gone back. To the first server and the second, this is a reboot beside a dead third.
+#[test]
+fn a_server_that_has_rebooted_may_not_go_on_by_the_word_of_one_mate() {
+    use Step::*;
+    let with_a_mate = [Write(0, 2), Crash(0, 1), LoseDisk(0), Resume(0, 1)];
+    let with_an_arbiter = [Write(0, 2), Crash(0, ARBITER), LoseDisk(0), Arbitrate(0), Resume(0, 1)];
+    for steps in [&with_a_mate[..], &with_an_arbiter] {
+        assert!(loses_the_write(steps, replacing(0, 2), Some(Rule::Folder)));
+        assert!(!loses_the_write(steps, replacing(0, 2), None));
+    }
 }
 
 /// These are outside the fault model. The second is why no note outlasts a boot: a volume's snapshot would then be such a restore.

@@ -9,7 +9,7 @@ use std::{
 };
 
 use cutwater_protocol::{
-    ClusterId, ConfirmedWrite, Succession, catalog::FromSupervisor, log::envelope::Notice, report,
+    Arbiter, ClusterId, ConfirmedWrite, Succession, catalog::FromSupervisor, log::envelope::Notice, report,
 };
 use cutwater_runtime::{Address, AddressBook, Event, Fatal, Incarnation, Instant, Io, Link, NodeId, Role, decode};
 use cutwater_topology::NodeKind;
@@ -40,6 +40,7 @@ pub struct Host<E> {
     owed_testimony: Vec<Link>,
     /// The confirmed writes that it has told of on each link.
     told_writes: BTreeMap<Link, BTreeSet<ConfirmedWrite>>,
+    arbiter: Arbiter,
     calls: Calls,
     search: Search,
     started: Instant,
@@ -61,6 +62,7 @@ impl<E: Environment> Host<E> {
             owed_testimony: Vec::new(),
             told_writes: BTreeMap::new(),
             calls: Calls::new(name.clone(), io.random()),
+            arbiter: Arbiter::new(io),
             search: Search::default(),
             started: io.now(),
             is_starting: true,
@@ -169,6 +171,11 @@ impl<E: Environment> Host<E> {
         }
     }
 
+    /// Tells a replica's server that it can be its arbiter, and what it has granted.
+    fn arbitrate(&self, io: &mut dyn Io, link: Link) {
+        io.send(link, &FromSupervisor::Arbiter { host: self.name.clone(), word: self.arbiter.word(link.peer) });
+    }
+
     fn tick(&mut self, io: &mut dyn Io) {
         self.testify(io, None);
         let announcement = self.announcement();
@@ -274,6 +281,11 @@ impl<E: Environment> Role for Host<E> {
                 self.testify(io, Some(link));
                 return Ok(());
             }
+            Some(Notice::Claim(claim)) => {
+                self.arbiter.hear(link.peer, &claim);
+                self.arbitrate(io, link);
+                return Ok(());
+            }
             // On a visit it may be the replica that is left over.
             Some(Notice::Undone(seen)) => {
                 if self.search.is_at_home() {
@@ -303,6 +315,7 @@ impl<E: Environment> Role for Host<E> {
         let is_new = matches!(notice, Some(Notice::Cluster(..))) && self.registry.cluster_on(link).is_none();
         self.registry.handle(io, link, notice, &self.state);
         if is_new {
+            self.arbitrate(io, link);
             self.testify(io, Some(link));
         }
         self.note_witnesses();
@@ -324,6 +337,7 @@ impl<E: Environment> Role for Host<E> {
             report.lost_history_on = self.callers_with_lost_history();
             self.next_heartbeat = io.now() + report::INTERVAL;
             self.registry.broadcast(io, &FromSupervisor::Heartbeat { host: self.name.clone(), processes, report });
+            self.registry.free_links(io).into_iter().for_each(|link| self.arbitrate(io, link));
         }
         Ok(deadline.min(self.next_heartbeat))
     }

@@ -92,11 +92,13 @@ impl Registry {
 
     /// Sends a heartbeat or a probe on each link that is not backed up.
     pub(crate) fn broadcast(&self, io: &mut dyn Io, message: &FromSupervisor) {
-        for link in self.replicas.iter().filter_map(|replica| replica.link.link()) {
-            if io.unsent(link) < UNSENT_BYTES {
-                io.send(link, message);
-            }
-        }
+        self.free_links(io).into_iter().for_each(|link| io.send(link, message));
+    }
+
+    /// Those that are not backed up.
+    pub(crate) fn free_links(&self, io: &mut dyn Io) -> Vec<Link> {
+        let links = self.replicas.iter().filter_map(|replica| replica.link.link());
+        links.filter(|&link| io.unsent(link) < UNSENT_BYTES).collect()
     }
 
     /// The cluster that has been named on a link.

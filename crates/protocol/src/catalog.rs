@@ -80,6 +80,13 @@ pub enum FromSupervisor {
         /// Its host's name.
         host: String,
     },
+    /// On a new link, with each heartbeat, and in answer to a [claim](crate::log::envelope::Notice::Claim).
+    Arbiter {
+        /// Its host's name.
+        host: String,
+        /// What it has granted that replica's server.
+        word: crate::ArbiterWord,
+    },
 }
 
 /// What the reports show of a host at one moment.

@@ -30,6 +30,7 @@ mod offer;
 pub mod ping;
 pub mod read;
 pub mod report;
+mod tenure;
 mod time;
 mod waiting;
 pub mod watch;
@@ -44,5 +45,6 @@ pub use history::{Branch, BranchNews, Branches, History, LogEnd, SeenCut, Succes
 pub use ids::{ClusterId, EntryId, Head, Mark};
 pub use lineage::{BranchId, Lineage};
 pub use offer::{Cause, Offer, Stop};
+pub use tenure::{Arbiter, ArbiterId, ArbiterWord, Tenure, TenureClaim};
 pub use time::format_time;
 pub use waiting::Waiting;

@@ -147,6 +147,45 @@ fn two_log_servers_restart_in_turn_beside_a_dead_host() {
     });
 }
 
+/// Bug 1061. The supervisor of the fourth host is the arbiter.
+#[test_matrix([1, 2])]
+fn a_log_server_resumes_whichever_mate_dies_while_it_is_down(dying: usize) {
+    tell(4, async |cluster, _| {
+        cluster.hears_hosts.set(true);
+        let servers = cluster.replicas(Publisher::Registry);
+        await_a_write(cluster).await;
+        cluster.sleep(LONG / 4).await;
+        cluster.world().kill(servers[0]);
+        let machines = kill_host_of(cluster, servers[dying]);
+        cluster.sleep(LONG / 4).await;
+        cluster.start(servers[0]);
+        cluster.sleep(LONG / 4).await;
+        assert!(!cluster.world().role::<LogServer>(servers[0]).is_recovering());
+        await_a_write(cluster).await;
+        machines.iter().for_each(|&machine| cluster.start(machine));
+    });
+}
+
+/// Bug 1063. The two that stay probe their disks as the dead one is marked as leaving.
+#[test]
+fn a_log_server_resumes_though_it_is_killed_while_it_probes_its_disk() {
+    tell(4, async |cluster, _| {
+        cluster.hears_hosts.set(true);
+        let [dead, _, killed] = cluster.replicas(Publisher::Registry);
+        await_a_write(cluster).await;
+        let machines = kill_host_of(cluster, dead);
+        let is_probing = || cluster.world().role::<LogServer>(killed).is_taking_over();
+        while !is_probing() {
+            cluster.sleep(Duration::from_micros(100)).await;
+        }
+        cluster.world().restart(killed);
+        cluster.sleep(LONG).await;
+        assert!(!cluster.world().role::<LogServer>(killed).is_recovering());
+        await_a_write(cluster).await;
+        machines.iter().for_each(|&machine| cluster.start(machine));
+    });
+}
+
 #[test]
 fn a_dead_host_retires_so_that_no_start_waits_for_it_and_gets_its_gateway_back() {
     tell(9, async |cluster, _| {

@@ -18,9 +18,8 @@ FILES = {
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "trigger", [pytest.param(True, marks=pytest.mark.known_issue(1062, match="503")), False], ids=["trigger", "control"]
-)
+@pytest.mark.bug(1062)
+@pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
 def test_a_restart_beside_a_dead_host_outlasts_a_move_of_logs(trigger):
     with Cluster(FILES, "--move-after", "8s", "--shards", 1, "--log-servers", 6, "--gateways", 6, hosts=6) as cluster:
         cluster.write("s", insert={"n": [[1]]})

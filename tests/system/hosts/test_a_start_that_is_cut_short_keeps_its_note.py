@@ -23,9 +23,8 @@ int fdatasync(int file) { usleep(20000); return syscall(SYS_fdatasync, file); }
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "trigger", [pytest.param(True, marks=pytest.mark.known_issue(1063, match="503")), False], ids=["trigger", "control"]
-)
+@pytest.mark.bug(1063)
+@pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
 def test_a_start_that_is_cut_short_keeps_its_note(trigger):
     cluster = Hosts()
     os.environ["LD_PRELOAD"] = library(cluster, SLOW_SYNCS)

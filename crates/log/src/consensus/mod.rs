@@ -47,7 +47,7 @@ pub(crate) use group::{Conditions, ConfirmedRead, Group, Piece, SILENT_TICKS, TI
 pub use identity::identify;
 pub(crate) use identity::{Identity, cluster_of};
 pub(crate) use members::Members;
-pub(crate) use note::Coverage;
+pub(crate) use note::{Coverage, Notepad};
 pub(crate) use peers::{Envelope, Gossip, PeerEvent, PeerMessage, Peers};
 pub(crate) use roll_call::{Holdings, Lack, Loss, Obstacle, Testimony};
 pub use seal::{Seal, reseal};

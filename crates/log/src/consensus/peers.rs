@@ -19,7 +19,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cutwater_protocol::{BranchNews, ConfirmedWrite, EntryId, Epoch, Offer, log::Throttles};
+use cutwater_protocol::{Arbiter, BranchNews, ConfirmedWrite, EntryId, Epoch, Offer, log::Throttles};
 use cutwater_runtime::{
     Address, AddressBook, Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service, decode, decode_next,
     encode_into,
@@ -27,13 +27,13 @@ use cutwater_runtime::{
 use cutwater_topology::{Catalog, Layout, NodeKind, Publisher};
 use serde::{Deserialize, Serialize};
 
-use self::admission::{Greeted, Phase, Standing};
+use self::admission::{Greeted, HeardArbiter, Phase, Standing};
 use super::{
     ConfirmedWrites, HostWitnesses, Summons, Witness,
     branches::OwnHistory,
     fence::Fence,
     identity::Identity,
-    note::{Coverage, Notepad, Resumption},
+    note::{Coverage, Notepad, Resumption, Voucher},
     roll_call::{Holdings, Loss, Testimony},
     seal::Sealer,
     tenure::{self, Tenures},
@@ -179,8 +179,11 @@ pub(crate) struct Peers {
     notepad: Notepad,
     /// What its own note is to have. Only a server with just two mates has a voucher.
     coverage: Coverage,
-    voucher: Option<NodeId>,
+    voucher: Option<Voucher>,
+    heard_arbiter: Option<HeardArbiter>,
     resumption: Option<Resumption>,
+    /// For the servers of other sets.
+    arbiter: Arbiter,
     /// For [`Peers::take_resumed`].
     resumed_logs: Option<Coverage>,
     /// Until its roll call is over, if that is to hear the hosts.
@@ -257,6 +260,8 @@ impl Peers {
             notepad: Notepad::default(),
             coverage: Coverage::default(),
             voucher: None,
+            heard_arbiter: None,
+            arbiter: Arbiter::new(io),
             resumption: None,
             resumed_logs: None,
             hosts: None,

@@ -21,8 +21,9 @@
 //! That alone is safe, but two machines would take the seat from each other for ever. So a process takes no tenure while a mate
 //! still hears the one that has it. If that lasts, its folder is marked as replaced, and no server starts on it again.
 
-use std::{collections::BTreeMap, time::SystemTime};
+use std::collections::BTreeMap;
 
+pub(crate) use cutwater_protocol::Tenure;
 use cutwater_runtime::{Disk, Fatal, Incarnation, Io, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -30,35 +31,6 @@ use super::branches::{OwnHistory, is_of_another_server};
 use crate::storage::small_file;
 
 pub(super) const FILE: &str = "tenures";
-
-/// One process's hold on a seat. Of two, the greater has it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Tenure {
-    pub(super) incarnation: Incarnation,
-    /// No less than the wall clock's milliseconds. As a rule that puts a process above a predecessor which its mates have not heard
-    /// of, and so saves it a restart.
-    number: u64,
-    /// Decides between two that were taken at once.
-    nonce: u64,
-}
-
-impl Tenure {
-    /// A tenure for this process, unless the `latest` is that of a later incarnation. It is also above the folder's `own`
-    /// last one, of which the mates may yet hear. They would then take the folder for an outdated copy.
-    pub(super) fn after(io: &mut dyn Io, latest: Option<Tenure>, own: Option<Tenure>) -> Option<Tenure> {
-        let clock = io.wall_clock().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-        let number = latest.into_iter().chain(own).map(|earlier| earlier.number + 1).fold(clock, u64::max);
-        Some(Tenure { incarnation: io.incarnation(), number, nonce: io.random() }).filter(|&new| Some(new) > latest)
-    }
-
-    /// One for a process that [resumes](super::note) the `noted` one, in a folder that has had this one last. It keeps their number, and
-    /// so is below any that a process has taken after a roll call, whatever the clocks say.
-    pub(super) fn next_after(self, io: &mut dyn Io, noted: Tenure) -> Option<Tenure> {
-        let nonce = self.nonce.checked_add(1 + (io.random() >> 32))?;
-        let follows = self >= noted && self.number == noted.number && noted.incarnation == io.incarnation();
-        follows.then_some(Tenure { nonce, ..self })
-    }
-}
 
 /// The greatest tenure that is known of each of some seats.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,6 +93,7 @@ mod tests {
     #[test]
     fn the_stored_form_stays_readable() {
         let tenures: Tenures = cutwater_runtime::decode_positional(b"\x01\x02\x03\x04\x05").unwrap();
-        assert_eq!(tenures.of(NodeId(2)), Some(Tenure { incarnation: Incarnation(3), number: 4, nonce: 5 }));
+        let tenure = format!("{:?}", tenures.of(NodeId(2)).unwrap());
+        assert_eq!(tenure, "Tenure { incarnation: Incarnation(3), number: 4, nonce: 5 }");
     }
 }

@@ -112,12 +112,13 @@ impl LogServer {
         replica.group.is_dormant() && !self.catalog.layout.logs_at(self.me).contains(&replica.log)
     }
 
-    /// Lets the logs that a note covers do without recovery. If logs have moved since, only the built-in ones are where they were.
-    pub(super) fn resume(&mut self, Coverage { logs, generation, .. }: Coverage) {
-        let own = (0..self.replicas.len()).filter(|&at| !self.is_foreign(&self.replicas[at])).take(logs);
-        for at in Vec::from_iter(own) {
-            let Replica { log, group, .. } = &mut self.replicas[at];
-            if !group.is_dormant() && (generation == self.moving.concluded || !matches!(log, Publisher::Source(_))) {
+    /// Lets the logs that a note covers do without recovery. Those that have arrived since are not among them. An earlier catalog than
+    /// the note's does not show which have left.
+    pub(super) fn resume(&mut self, Coverage { last, generation, .. }: Coverage) {
+        let (places, knows_the_moves) = (&self.catalog.logs, generation <= self.moving.concluded);
+        for Replica { log, group, .. } in self.replicas.iter_mut().take_while(|it| Some(it.log) <= last) {
+            let is_new = places.place(*log).and_then(|it| it.arrival).is_some_and(|it| it.generation > generation);
+            if !group.is_dormant() && !is_new && (knows_the_moves || !matches!(log, Publisher::Source(_))) {
                 group.resume();
             }
         }

@@ -108,7 +108,8 @@ impl LogServer {
         }
     }
 
-    pub(super) fn is_taking_over(&self) -> bool {
+    /// Whether any of its replicas has yet to take over from one that is leaving.
+    pub fn is_taking_over(&self) -> bool {
         self.replicas_in_use().any(|replica| replica.group.is_taking_over())
     }
 

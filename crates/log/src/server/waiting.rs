@@ -128,9 +128,10 @@ impl LogServer {
         let logged = self.replicas.iter().take(2).find_map(Replica::latest_catalog_ahead);
         let later = logged.filter(|it| it.tag.version > self.catalog.version);
         let basis = (self.catalog.version, later.map(|it| it.tag));
-        self.roster.take_if(|(of, _)| *of != basis);
+        self.roster.take_if(|_| self.roster_basis != basis);
+        self.roster_basis = basis;
         let read = || later.and_then(|it| self.catalog.roster_in(&it.bytes)).unwrap_or_else(|| self.catalog.roster());
-        Some(self.roster.get_or_insert_with(|| (basis, read().into())).1.clone())
+        Some(self.roster.get_or_insert_with(|| read().into()).clone())
     }
 
     /// Notes the confirmed writes that it has heard of, but for those of its own logs, which would go back with the notes.

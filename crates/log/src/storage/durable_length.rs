@@ -29,6 +29,10 @@ impl WalEnd {
     pub(crate) fn reaches(self, other: WalEnd) -> bool {
         self.writer.is_some() && self.writer == other.writer && (self.file, self.length) >= (other.file, other.length)
     }
+
+    pub(crate) fn is_by(self, writer: u64) -> bool {
+        self.writer == Some(writer)
+    }
 }
 
 /// Records a length that is durable, and waits until that record is.

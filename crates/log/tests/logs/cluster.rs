@@ -1,6 +1,6 @@
 //! Some log servers and a client, and the steps that the tests are made of.
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::RefCell, sync::Arc, time::Duration};
 
 use cutwater_log::{LogServer, Salvage, Settings};
 use cutwater_protocol::{
@@ -20,6 +20,11 @@ use crate::{checker::MARKS, client::TestClient};
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const SOURCE: SourceId = SourceId(0);
 pub const LOG: Publisher = Publisher::Source(SOURCE);
+
+thread_local! {
+    /// The note as the last start has left it, however far that has come.
+    pub static NOTE_AFTER_START: RefCell<Vec<u8>> = RefCell::default();
+}
 
 /// So many sources, and nothing else.
 pub fn network(sources: usize) -> Network {
@@ -80,7 +85,12 @@ impl Cluster {
 
     /// Two sets of three servers. The first has the cut log, the registry and three sources, and the second has source 3.
     pub fn in_sets(settings: Settings) -> Cluster {
-        Cluster::placed(network(4), 1, 6, settings, |_| None, |id, server| id / 3 == server / 3)
+        Cluster::in_sets_on(settings, |_| None)
+    }
+
+    /// The same with zones.
+    pub fn in_sets_on(settings: Settings, zone: impl Fn(usize) -> Option<String>) -> Cluster {
+        Cluster::placed(network(4), 1, 6, settings, zone, |id, server| id / 3 == server / 3)
     }
 
     fn placed(
@@ -293,7 +303,11 @@ fn add_server(
     let (network, layout, incarnation) = (network.clone(), layout.clone(), layout.node(id).incarnation);
     let catalog = Catalog::first(network, layout);
     let known = catalog.clone();
-    let boot = move |io: &mut dyn Io| LogServer::new(io, known.clone(), id, settings);
+    let boot = move |io: &mut dyn Io| {
+        let server = LogServer::new(io, known.clone(), id, settings);
+        NOTE_AFTER_START.set(io.note());
+        server
+    };
     let machine = world.add_at(World::machine(id, incarnation), &format!("log-{}.{}", id.0, incarnation.0), boot);
     world.on_bad_file(machine, move |io| Salvage::new(io, catalog.clone(), id));
     machine

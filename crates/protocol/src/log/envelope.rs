@@ -76,4 +76,6 @@ pub enum Notice {
     },
     /// For a supervisor: it is to read its notes anew, and to testify again.
     Summons,
+    /// For a supervisor that the server's note names as its arbiter.
+    Claim(crate::TenureClaim),
 }

@@ -103,6 +103,8 @@ pub(crate) struct Group {
     early_pre_vote: Option<(Message, usize)>,
     handover: Option<Handover>,
     probe: Probe,
+    /// Whether it has something that the write-ahead log shows only once that probe is done.
+    is_ahead_of_wal: bool,
     sleep: Sleep,
     transit: Transit,
     ticks_kept_up: u32,
@@ -178,6 +180,7 @@ impl Group {
             early_pre_vote: None,
             handover: None,
             probe: Probe::Done,
+            is_ahead_of_wal: false,
             sleep: Sleep::Awake(0),
             transit: Transit::default(),
             ticks_kept_up: 0,
@@ -232,7 +235,7 @@ impl Group {
 
     /// Whether a folder that reaches the write-ahead log's durable end has all that this seat has promised.
     pub(crate) fn is_covered_by_wal(&self) -> bool {
-        !self.is_recovering() && self.probe == Probe::Done
+        !self.is_recovering() && !self.is_ahead_of_wal
     }
 
     /// Whether it is recovering, knows its target, and is being sent the entries up to there.
@@ -383,7 +386,7 @@ impl Group {
             self.raft.on_persist_entries(end.index, end.term);
         }
         if matches!(self.probe, Probe::Written(lsn) if lsn <= wal.durable()) {
-            self.probe = Probe::Done;
+            (self.probe, self.is_ahead_of_wal) = (Probe::Done, false);
         }
         if let Some(target) = self.recovery.as_ref().and_then(Recovery::target)
             && self.store().at(self.raft.raft_log.persisted) >= Some(target)
@@ -396,6 +399,7 @@ impl Group {
             if let Some(&(lsn, _)) = self.writes.back().filter(|_| self.probe != Probe::Wanted) {
                 self.probe = Probe::Written(lsn);
             }
+            self.is_ahead_of_wal = self.probe != Probe::Done;
         }
         let last_write = self.writes.back().map_or(wal.durable(), |&(lsn, _)| lsn);
         self.tell_of_seal(peers, false);

@@ -86,6 +86,7 @@ impl Group {
         self.raft.on_persist_snap(base.index);
         // Or a folder from before the snapshot would reach the note.
         self.probe_disk();
+        self.is_ahead_of_wal = true;
         Ok(Some(state))
     }
 

@@ -115,6 +115,7 @@ impl Group {
             self.raft.become_follower(self.raft.term, INVALID_ID);
             self.held_messages.clear();
             (self.recovery, self.handover, self.probe) = (Some(Recovery::default()), None, Probe::Done);
+            self.is_ahead_of_wal = false;
         }
     }
 

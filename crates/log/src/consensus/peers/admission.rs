@@ -20,12 +20,12 @@ use std::{
     time::Duration,
 };
 
-use cutwater_protocol::{BranchNews, ClusterId, ConfirmedWrite, History, LogEnd, ToldBranches};
+use cutwater_protocol::{ArbiterWord, BranchNews, ClusterId, ConfirmedWrite, History, LogEnd, ToldBranches};
 use cutwater_runtime::{Address, AddressBook, Fatal, Incarnation, Instant, Io, Link, NodeId};
 use cutwater_topology::Publisher;
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::phase::Phase;
+pub(super) use self::{phase::Phase, resuming::HeardArbiter};
 use super::{Envelope, Peer, Peers};
 use crate::consensus::{
     Seal, Witness,
@@ -74,6 +74,8 @@ pub(crate) struct Standing {
     /// Whether it may yet [resume](crate::consensus::note), and what it has claimed for that.
     may_resume: bool,
     resumption: Option<Resumption>,
+    /// From a server of the cut log to one of another set.
+    arbiter: Option<ArbiterWord>,
     /// On an admitted link this has only the branches, and the next four are empty. After the hello the branches travel as [`BranchNews`].
     history: History,
     holdings: Holdings,
@@ -263,6 +265,8 @@ impl Peers {
             self.confirmed.tick();
         }
         self.tick_hosts(io)?;
+        self.hear_cut_servers_as_arbiters(io.now());
+        self.ask_arbiter(io);
         let is_settled = self.has_caught_up() && self.peers.values().all(|peer| peer.pending.is_none());
         let is_news = self.own.mark_taken(&*io.disk())? || self.told_loss.as_ref() != self.loss_to_tell(io.now());
         if is_settled && !is_news && !self.is_review_due { Ok(()) } else { self.review(io) }
@@ -364,11 +368,11 @@ impl Peers {
             holdings: self.holdings,
             confirmed: self.for_peer(peer, self.confirmed.by_log()).into_iter().map(|(_, it)| it.clone()).collect(),
             unheard_hosts: self.unheard_hosts(peer, None),
-            ..self.admitted_standing()
+            ..self.admitted_standing(peer)
         }
     }
 
-    fn admitted_standing(&self) -> Standing {
+    fn admitted_standing(&self, peer: NodeId) -> Standing {
         Standing {
             identity: self.identity.clone(),
             seal: self.sealer.seal,
@@ -383,7 +387,8 @@ impl Peers {
             has_other: false,
             is_alone: false,
             may_resume: self.may_resume(),
-            resumption: self.resumption,
+            resumption: self.resumption.clone(),
+            arbiter: self.peers[&peer].is_of_another_set().then(|| self.arbiter.word(peer)),
             history: History::default(),
             holdings: Holdings::default(),
             testimony: Testimony::default(),
@@ -444,6 +449,7 @@ impl Peers {
                 if is_with {
                     self.own.learn(&*io.disk(), &standing.history)?;
                     addresses.learn(node, &greeted.address);
+                    standing.resumption.iter().for_each(|it| self.arbiter.hear(node, &it.claim));
                     standing.confirmed.iter().for_each(|(by, it)| self.confirmed.hear(by, it, &self.own));
                 }
                 if is_with || self.identity.cluster.is_none() {
@@ -497,7 +503,7 @@ impl Peers {
     /// Sends a peer this server's standing, if that has changed. It overtakes what is queued.
     fn tell(&mut self, io: &mut dyn Io, node: NodeId) {
         let peer = &self.peers[&node];
-        let admitted = peer.admitted.is_some().then(|| self.admitted_standing());
+        let admitted = peer.admitted.is_some().then(|| self.admitted_standing(node));
         let pending = peer.pending.is_some().then(|| Standing {
             has_other: peer.holds_its_seat(io.now()),
             is_alone: peer.is_mate && self.is_alone_with(io.now(), node),
