@@ -75,14 +75,17 @@ impl Ancestry {
         let mut own =
             Vec::from_iter(history.branches.iter().flatten().filter(|(_, it)| it.seats.contains_key(&server)));
         own.sort_by_key(|(_, branch)| branch.order());
-        let (unnamed, named) = own.split_at(own.len().saturating_sub(Self::NAMED_BRANCHES));
+        // Those from before a lower log has moved here come after any that is yet to begin, and so are all named.
+        let first = history.logs.keys().next();
+        let below = own.partition_point(|(_, it)| first.is_none_or(|first| it.starts.keys().next() <= Some(first)));
+        let (unnamed, named) = own.split_at(below.saturating_sub(Self::NAMED_BRANCHES));
         let last_unnamed = unnamed.last().and_then(|(_, branch)| branch.order());
         Ancestry { cluster, branches: named.iter().map(|&(&id, _)| id).collect(), last_unnamed }
     }
 }
 
 impl Branch {
-    /// The start of its first log, which never falls along the branches of one set.
+    /// The start of its first log, which falls along the branches of one set only when a lower log has moved there.
     pub fn order(&self) -> Option<(Publisher, EntryId)> {
         self.starts.first_key_value().map(|(&log, &start)| (log, start))
     }
@@ -113,5 +116,20 @@ mod tests {
             let verdicts = [499, 500, 501].map(|at| write.is_undone_by(&history(earlier().chain([(7, at)]))));
             assert_eq!(verdicts, [true, false, false], "{starts}");
         }
+    }
+
+    /// Bug 1310.
+    #[test]
+    fn a_write_is_undone_though_a_lower_log_has_moved_to_its_set_since_many_starts() {
+        let (arrived, entry) = (Publisher::Cuts, EntryId { term: 300, index: 500 });
+        let mut own = history((0..200).map(|n| (!n, n)));
+        own.logs.insert(arrived, crate::LogEnd { end: entry, committed: 500, term: 300 });
+        let ancestry = Arc::new(Ancestry::new(ClusterId(1), NodeId(0), &own));
+        let write = ConfirmedWrite { log: Publisher::Registry, entry, position: Position(1), ancestry };
+        assert!(!write.is_undone_by(&own));
+        let mut later = history([(7, 499)].into_iter()).branches.unwrap();
+        later.values_mut().for_each(|it| _ = Arc::make_mut(&mut it.starts).insert(arrived, entry));
+        own.branches.as_mut().unwrap().extend(later);
+        assert!(write.is_undone_by(&own));
     }
 }

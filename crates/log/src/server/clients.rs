@@ -42,7 +42,8 @@ impl LogServer {
 
     /// Tells the clients which history its logs are of, if that has changed. Call it before any write is answered.
     pub(super) fn name_ancestry(&mut self, io: &mut dyn Io) {
-        let (Some(cluster), version) = (self.peers.cluster(), self.peers.history_version()) else { return };
+        let Some(cluster) = self.peers.cluster() else { return };
+        let version = (self.peers.history_version(), self.peers.history().logs.keys().next().copied());
         if self.ancestry_version.replace(version) == Some(version) {
             return;
         }
