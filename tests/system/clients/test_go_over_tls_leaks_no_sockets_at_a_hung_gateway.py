@@ -1,6 +1,5 @@
 """The Go client gives up a TLS handshake that a paused gateway never answers, and so gains no sockets."""
 
-
 import os
 import signal
 import subprocess
@@ -39,7 +38,9 @@ def test_go_over_tls_leaks_no_sockets_at_a_hung_gateway(tmp_path):
     folder = tmp_path
     subprocess.run(CERTIFICATE.split(), cwd=folder, check=True, capture_output=True)
     (folder / "main.go").write_text(PROGRAM)
-    (folder / "go.mod").write_text(f"module m\ngo 1.24\nrequire cutwater v0.0.0\nreplace cutwater => {ROOT}/clients/go\n")
+    (folder / "go.mod").write_text(
+        f"module m\ngo 1.24\nrequire cutwater v0.0.0\nreplace cutwater => {ROOT}/clients/go\n"
+    )
     environment = {"GOCACHE": str(folder / "cache"), "GOPROXY": "off"} | os.environ
     subprocess.run([os.environ["GO"], "build", "-o", "m", "."], cwd=folder, check=True, env=environment)
     with Cluster(FILES) as cluster:

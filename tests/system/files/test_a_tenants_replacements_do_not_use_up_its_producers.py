@@ -23,7 +23,11 @@ FILES = {
 @pytest.mark.bug(1173)
 @pytest.mark.parametrize(
     ("trigger", "needs_lasting"),
-    [(True, False), (False, True), pytest.param(True, True, marks=pytest.mark.known_issue(1173, match="too_many_facts"))],
+    [
+        (True, False),
+        (False, True),
+        pytest.param(True, True, marks=pytest.mark.known_issue(1173, match="too_many_facts")),
+    ],
     ids=["trigger", "control", "lasting"],
 )
 def test_a_tenants_replacements_do_not_use_up_its_producers(trigger, needs_lasting):

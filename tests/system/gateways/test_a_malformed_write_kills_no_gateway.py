@@ -1,6 +1,5 @@
 """A malformed write of 64 MiB is refused by a gateway that may take 1.5 GiB, wherever its bulk stands."""
 
-
 from itertools import chain
 
 import pytest

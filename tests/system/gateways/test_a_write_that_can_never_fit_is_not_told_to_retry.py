@@ -1,6 +1,5 @@
 """A write whose documents outgrow an entry in canonical form is refused for good, and not told to try again."""
 
-
 import pytest
 from harness import Cluster
 
