@@ -57,7 +57,7 @@ struct Copies {
 
 impl Recover {
     pub fn run(self) -> Result<()> {
-        let network = Network::check_new(&Definition::read(&self.network)?)?;
+        let network = Network::check(&Definition::read(&self.network)?)?;
         let target = BackupTarget::open(&self.file)?;
         let folder = target.scratch_folder();
         let scratch = tempfile::tempdir_in(&folder).with_context(|| format!("cannot write in {}", folder.display()))?;
