@@ -171,8 +171,7 @@ impl Gateways {
 
     /// Has tokens signed for this generation from now on, and says whether it is new. `None` without the secret.
     pub(crate) fn note_generation(&self, generation: u64) -> Option<bool> {
-        let signs = matches!(self.credential, Credential::Secret(..));
-        signs.then(|| self.generation.fetch_max(generation, Ordering::Relaxed) < generation)
+        self.credential.signs_for().map(|_| self.generation.fetch_max(generation, Ordering::Relaxed) < generation)
     }
 
     /// Begins to use the current gateway.

@@ -25,7 +25,7 @@ use std::{
     collections::BTreeMap,
     fs, io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex},
     thread,
     time::{Duration, Instant, SystemTime},
 };
@@ -95,6 +95,32 @@ pub enum Credential {
     TokenFile(PathBuf),
     /// The cluster's secret, with which the client signs its own tokens for this subject.
     Secret(Vec<u8>, Subject),
+    /// The same from a file, which is read for each request, so that the secret can be changed.
+    SecretFile(SecretFile, Subject),
+}
+
+/// A file with the cluster's secret. While it is missing or empty, what it had last counts.
+#[derive(Clone)]
+pub struct SecretFile {
+    path: PathBuf,
+    last: Arc<Mutex<Vec<u8>>>,
+}
+
+impl SecretFile {
+    /// One from which this secret has just been read.
+    pub fn new(path: PathBuf, secret: Vec<u8>) -> SecretFile {
+        SecretFile { path, last: Arc::new(Mutex::new(secret)) }
+    }
+
+    fn read(&self) -> Vec<u8> {
+        let mut last = self.last.lock().expect("nothing panics under this lock");
+        // A pipe can be read only once.
+        let bytes = if self.path.is_file() { fs::read(&self.path).unwrap_or_default() } else { Vec::new() };
+        if !bytes.trim_ascii().is_empty() {
+            *last = bytes.trim_ascii().to_vec();
+        }
+        last.clone()
+    }
 }
 
 /// Why a request failed.
@@ -139,11 +165,23 @@ impl From<serde_json::Error> for Error {
 
 impl Credential {
     fn token(&self, generation: u64, ttl: Duration) -> Result<String, Error> {
+        let sign = |secret: &[u8], subject| {
+            mint_own(secret, subject, generation, SystemTime::now() + ttl)
+                .map_err(|error| Error::Unusable(error.to_string()))
+        };
         match self {
             Credential::Token(token) => Ok(token.clone()),
             Credential::TokenFile(path) => read_token(path),
-            Credential::Secret(secret, subject) => mint_own(secret, subject, generation, SystemTime::now() + ttl)
-                .map_err(|error| Error::Unusable(error.to_string())),
+            Credential::Secret(secret, subject) => sign(secret, subject),
+            Credential::SecretFile(file, subject) => sign(&file.read(), subject),
+        }
+    }
+
+    /// For whom it signs tokens, if it has the secret.
+    fn signs_for(&self) -> Option<&Subject> {
+        match self {
+            Credential::Token(_) | Credential::TokenFile(_) => None,
+            Credential::Secret(_, subject) | Credential::SecretFile(_, subject) => Some(subject),
         }
     }
 }
@@ -464,7 +502,7 @@ impl Client {
     /// The generation of its subject, for a token that is to be signed with the client's secret.
     pub fn generation(&self) -> Result<u64, Error> {
         // Any request that is served shows it.
-        let is_monitor = matches!(self.credential, Credential::Secret(_, Subject::Monitor));
+        let is_monitor = self.credential.signs_for() == Some(&Subject::Monitor);
         self.call(Method::GET, &[if is_monitor { "status" } else { "gateways" }], |request| request)?;
         Ok(self.gateways.generation())
     }

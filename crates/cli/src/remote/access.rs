@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use cutwater_api::Subject;
-use cutwater_client::{Client, Credential};
+use cutwater_client::{Client, Credential, SecretFile};
 use cutwater_runtime::Secrets;
 use cutwater_topology::{Catalog, Layout};
 use reqwest::{Certificate, Url};
@@ -30,7 +30,7 @@ pub struct SecretFlags {
     /// The cluster's data folder, for its gateways and its secret [default: that of the one `up` on this machine]
     #[arg(long, value_name = "DIR", env = "CUTWATER_DATA", global = true)]
     data: Option<PathBuf>,
-    /// Sign with this secret
+    /// Sign with the secret in this file, which is read again for each request
     #[arg(long, value_name = "FILE", env = "CUTWATER_SECRET_FILE", global = true)]
     secret_file: Option<PathBuf>,
 }
@@ -138,8 +138,10 @@ impl Access {
             (Some(_), Some(_), _) => bail!("give either a token or a file with one, by flags and variables together"),
             (Some(token), None, _) => Credential::Token(token.trim().to_owned()),
             (None, Some(path), _) => Credential::TokenFile(path.clone()),
-            (None, None, Some(path)) => Credential::Secret(read_secret(path)?, subject),
-            (None, None, None) => Credential::Secret(read_secret(&record()?.secret_file)?, subject),
+            (None, None, path) => {
+                let path = path.clone().map_or_else(|| record().map(|it| it.secret_file), Ok)?;
+                Credential::SecretFile(SecretFile::new(path.clone(), read_secret(&path)?), subject)
+            }
         };
         Ok(Client::new(gateways, credential, self.ca_cert.as_deref().map(read_certificate).transpose()?)?)
     }
