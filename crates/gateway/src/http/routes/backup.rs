@@ -33,6 +33,8 @@ use crate::{
 /// For how long a log that does not answer is asked again, and a cut with all earlier writes is waited for.
 const TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// The pause before a page is asked for again doubles from this to that. An idle source's is ready almost at once.
+const FIRST_PAUSE: Duration = Duration::from_millis(1);
 /// A leader keeps a pin for six times as long.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5 * 60);
 
@@ -69,6 +71,7 @@ pub(super) async fn take_backup(
         logs: Header::logs(sources).collect(),
         unused,
         token: 0,
+        pause: FIRST_PAUSE,
         unsent,
         renewed: Instant::now(),
     };
@@ -138,6 +141,7 @@ struct Backup {
     /// Those that are left, and the token of the next page of the first.
     logs: VecDeque<Publisher>,
     token: u64,
+    pause: Duration,
     /// Those that get no pages.
     unused: BTreeSet<Publisher>,
     unsent: Vec<u8>,
@@ -166,9 +170,11 @@ impl PagedResponse for Backup {
             self.token = next;
         }
         let Exported::Page(page, _) = exported else {
-            sleep(RETRY_INTERVAL).await;
+            sleep(self.pause).await;
+            self.pause = RETRY_INTERVAL.min(2 * self.pause);
             return Ok(());
         };
+        self.pause = FIRST_PAUSE;
         record::put(&mut self.unsent, &page);
         if page.is_empty() {
             self.logs.pop_front();
