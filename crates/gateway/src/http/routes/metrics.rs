@@ -110,7 +110,7 @@ pub(super) async fn read_metrics(
         add_hosts(&cluster, &status);
         add_archives(&cluster, &status);
         if let Ok(Ok(all)) = tokio::time::timeout(REGISTRY_TIMEOUT, subscriptions::summaries(&app, None)).await {
-            add_subscriptions(&cluster, all, reported.steady);
+            add_subscriptions(&cluster, all, reported.steady, app.epoch());
         }
         add_sources(&cluster, catalog.network(), &reported);
         add_reported(&cluster, catalog.layout.nodes.keys().zip(&status.nodes), &reported);
@@ -190,8 +190,8 @@ fn add_hosts(registry: &Registry, status: &Status) {
     }
 }
 
-/// How far the reader of each named subscription has come. The operator's have an empty `tenant`.
-fn add_subscriptions(registry: &Registry, all: Vec<Summary>, steady: u64) {
+/// How far the reader of each named subscription has come. The operator's have an empty `tenant`. A diff is held only in its `epoch`.
+fn add_subscriptions(registry: &Registry, all: Vec<Summary>, steady: u64, epoch: u32) {
     let (operators, mut tenants): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| it.name.0 == Shard::OPERATOR);
     tenants.sort_by_cached_key(|summary| subscriptions::lag(summary, steady));
     let family = |name, help| register(registry, GaugeVec::new(Opts::new(name, help), &["tenant", "subscription"]));
@@ -201,7 +201,7 @@ fn add_subscriptions(registry: &Registry, all: Vec<Summary>, steady: u64) {
         operators.iter().chain(tenants.iter().rev().take(TENANTS_SUBSCRIPTIONS))
     {
         lags.with_label_values(&[tenant, name]).set(subscriptions::lag(summary, steady).as_secs_f64());
-        held.with_label_values(&[tenant, name]).set(summary.held.is_some().into());
+        held.with_label_values(&[tenant, name]).set(summary.held.is_some_and(|(own, _)| own.digest() == epoch).into());
     }
 }
 
