@@ -8,6 +8,6 @@
 
 **The fix.** Only a later batch shows that offsets are missing. After an empty answer the feed asks again.
 
-**The cost.** If a broker removes the last batch of a partition, header and all, just after the feed has read it, the feed waits for the next record.
+**The cost.** If a broker removes the last batch of a partition, header and all, just after the feed has read it, the feed may [wait for the next record](bug-1373-a-kafka-feed-waits-for-a-header-that-is-gone.md).
 
 **The test.** `tests/system/feeds/test_an_empty_fetch_skips_no_state_of_a_kafka_source.py`.

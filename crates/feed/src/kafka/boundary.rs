@@ -162,15 +162,21 @@ impl<T> Boundaries<T> {
     ) -> Result<(), E> {
         let finds_transactions =
             !self.splits_transactions && needs_every_boundary && (self.has_gap() || self.is_full());
-        let Some(Sealed { batch, starts, suspects, is_inspected, .. }) = &mut self.sealed else { return Ok(()) };
+        let Some(Sealed { batch, starts, horizon, suspects, is_inspected, .. }) = &mut self.sealed else {
+            return Ok(());
+        };
         if !finds_transactions && !self.splits_transactions {
             return Ok(());
         }
         // With each partition's spans, how many of its offsets have, or have had, a committed record that was not read.
         let mut scanned = BTreeMap::new();
         for (partition, &end) in batch.ends.iter().filter(|(it, _)| finds_transactions || suspects.contains(it)) {
-            let offsets = offset_in(starts, partition)..end;
-            let spans = if offsets.is_empty() { Vec::new() } else { scan(partition, offsets)? };
+            let start = offset_in(starts, partition);
+            // Records that are known to be plain need no headers, which the broker may have removed since.
+            let has_reached_horizon = offset_in(&self.read, partition) >= offset_in(horizon, partition);
+            let plain = if has_reached_horizon { offset_in(&self.gaps, partition).clamp(start, end) } else { end };
+            let mut spans = if start < plain { scan(partition, start..plain)? } else { Vec::new() };
+            spans.extend((plain < end).then_some(Span { offsets: plain..end, kind: Kind::Plain }));
             let visible = spans.iter().filter(|span| span.kind != Kind::Hidden);
             scanned.insert(partition, (visible.map(|span| span.offsets.end - span.offsets.start).sum::<i64>(), spans));
         }

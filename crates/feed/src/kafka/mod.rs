@@ -523,7 +523,10 @@ impl<'a> Feed<'a> {
         let (checkpoint, is_snapshot) = (self.given.to_json(), resume::is_snapshot(self.sink));
         if self.sink.checkpoint() != Some(&checkpoint) {
             // The sink would not mark this write as netted.
-            ensure!(self.is_alone || resume::may_skip_states(self.sink) || !self.sink.is_alone()?, SinkError::BecameAlone);
+            ensure!(
+                self.is_alone || resume::may_skip_states(self.sink) || !self.sink.is_alone()?,
+                SinkError::BecameAlone
+            );
             self.sink.commit(Some(checkpoint))?;
             self.reported = Instant::now();
         }
