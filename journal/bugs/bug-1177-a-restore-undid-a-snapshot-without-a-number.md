@@ -19,4 +19,6 @@ A checkpoint without a number now says that this version has `adopted` it. Other
 
 **Its cost.** After the restore of a backup from before the upgrade, such a feed reads its topics again. If records have expired it stops and says why, and goes on once it is started again. An adopted checkpoint is 15 bytes longer.
 
+**No fix is possible for that.** The checkpoint of 0.8.0 is the same before and after it has filled a column, and a row's default may be its true value. Only the topics could tell, and to read them is the snapshot.
+
 **The test.** `tests/system/feeds/test_a_kafka_feed_goes_on_from_the_rows_of_an_earlier_version.py`, and `a_full_checkpoint_keeps_its_origin`.

@@ -10,4 +10,6 @@
 
 **The cost.** A second store with the same URL begins only once the first has been noted after the upgrade.
 
+**No fix is possible for the spelling.** A store that has lost everything has nothing by which to know it, so its archiver sees just what that of a second, new store does. To refuse both would end archiving to two stores under one URL.
+
 **The tests.** `tests/system/archive/test_an_empty_store_is_noticed_after_the_upgrade.py`.

@@ -10,4 +10,7 @@
 
 **The cost.** An archiver reads the other place, if that is a folder or at its own endpoint. An original that it cannot read, on another machine or at another endpoint, still passes for an archive that has moved.
 
+**No fix is possible for that.** An archive that has been moved and a copy whose original is out of reach have the same bytes, and their archivers see the same: the test of the rest only renames the original.
+To keep both notes would leave one that lags for ever after each move, with its alert and its hold.
+
 **The tests.** `tests/system/archive/test_a_copy_that_starts_first_leaves_the_original_its_hold.py`.

@@ -16,6 +16,6 @@ It gains one millisecond in two at most, as a batch of `alone` transactions take
 To count in the state machine would have spared that field, but the archiver works out a record's time from the entries alone.
 
 **The cost.** The clocks catch up later: by 2% of the correction at twenty cuts a second, and at worst in twice the time. Such an entry is 9 bytes longer. Cuts within two milliseconds may still share a time, as they may under right clocks.
-Archives of earlier versions have only the first fix.
+Archives of earlier versions have only the first fix, and for the reason above can have no other.
 
 **The tests.** `tests/system/archive/test_a_restore_at_a_time_that_stands_has_the_writes_before_it.py`, and `a_clock_that_was_set_back_catches_up…` in `sequencer/src/clocks.rs`.

@@ -8,7 +8,7 @@ import shutil
 import time
 
 import pytest
-from harness import Cluster, eventually
+from harness import Cluster, eventually, wait_for
 from harness.archives import BLOBS, Archive
 from harness.steps import status
 
@@ -30,3 +30,19 @@ def test_a_copy_that_starts_first_leaves_the_original_its_hold(trigger):
         eventually(lambda: any(it["url"] == first.url and it["cut"] >= cut for it in status(cluster)["archives"]))
         time.sleep(1)
         assert first.url in listed and "gap" not in archiver.said(), f"{listed}: {archiver.said()}"
+
+
+@pytest.mark.known_issue(1184, match="passes for the original")
+def test_it_does_so_though_it_cannot_read_the_original(cluster):
+    """The original is out of its reach, as on another machine."""
+    first, second = Archive(cluster), Archive(cluster, str(cluster.folder / "second"))
+    first.stop(first.start())
+    shutil.copytree(first.folder, second.url)
+    first.folder.rename(cluster.folder / "elsewhere")
+    second.start()
+
+    def listed():
+        return [it["url"] for it in status(cluster)["archives"]]
+
+    eventually(lambda: second.url in listed())
+    assert not wait_for(lambda: first.url not in listed(), 10), "the copy passes for the original"

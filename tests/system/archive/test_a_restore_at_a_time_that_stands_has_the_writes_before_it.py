@@ -10,7 +10,7 @@ import os
 import signal
 
 import pytest
-from harness import Cluster, eventually
+from harness import BINARY, Cluster, eventually
 from harness.archives import BLOBS, Archive
 from harness.clocks import FastClock
 from harness.recovery import await_more_cuts
@@ -43,10 +43,14 @@ def test_a_restore_at_a_time_that_stands_has_the_writes_before_it(trigger, monke
             assert len(rows) == 11, f"the restore has succeeded with {rows}: {done.stdout}"
 
 
-@pytest.mark.bug(1187)
-def test_an_archive_that_ends_just_as_the_clocks_are_set_back_has_not_reached_a_later_cuts_time(monkeypatch):
+OF_0_8 = pytest.param("EARLIER_BINARY", marks=pytest.mark.known_issue(1187, match="the restore has succeeded"))
+
+
+@pytest.mark.parametrize("writer", [pytest.param("this version", marks=pytest.mark.bug(1187)), OF_0_8])
+def test_an_archive_that_ends_just_as_the_clocks_are_set_back_has_not_reached_a_later_cuts_time(writer, monkeypatch):
     """It is read after that time has passed again."""
-    clock = FastClock(cluster := Cluster(BLOBS), monkeypatch)
+    binary = os.environ[writer] if writer == "EARLIER_BINARY" else BINARY
+    clock = FastClock(cluster := Cluster(BLOBS, binary=binary), monkeypatch)
     with cluster:
         archive = Archive(cluster)
         archive.stop(archive.start())
@@ -62,6 +66,7 @@ def test_an_archive_that_ends_just_as_the_clocks_are_set_back_has_not_reached_a_
         cluster.write("s", insert={"blob": [["unarchived"]]})
         await_more_cuts(cluster)
 
+        cluster.binary = BINARY
         (later := cluster.folder / "later").write_bytes(bytes(8000))
         archive.environment = {"LD_PRELOAD": os.environ["LD_PRELOAD"], "AHEAD": str(later)}
         done = archive.try_restore("--at", status(cluster)["time"])

@@ -26,3 +26,14 @@ def test_an_empty_store_is_noticed_after_the_upgrade(trigger):
         archiver = archive.start()
         eventually(lambda: "is empty" in archiver.said() or "a backup is archived" in archiver.said())
         assert "is empty" in archiver.said(), archiver.said()
+
+
+@pytest.mark.known_issue(1183, match="another archive has begun")
+def test_an_empty_store_is_noticed_under_another_spelling_of_its_endpoint(cluster, s3):
+    archive = Archive(cluster, f"s3://{BUCKET}/path", s3.environment)
+    archive.stop(archive.start())
+    assert s3.status(s3.port + 3, "DELETE", f"/buckets/{BUCKET}/path?recursive=true") == 204
+    archive.environment["AWS_ENDPOINT_URL"] = s3.environment["AWS_ENDPOINT_URL"].replace("127.0.0.1", "localhost")
+    archiver = archive.start()
+    eventually(lambda: "Mount it again" in archiver.said() or "a backup is archived" in archiver.said())
+    assert "Mount it again" in archiver.said(), "another archive has begun"

@@ -150,3 +150,21 @@ def test_a_restore_to_after_the_upgrade_causes_no_snapshot():
             cluster.restore(cluster.folder / "backup")
 
             feed.await_rows(cluster, "item", [(1, 1), (2, 1), (3, 1)])
+
+
+@pytest.mark.known_issue(1177, match="filled a column")
+def test_a_restore_to_just_after_an_earlier_version_filled_a_column_causes_no_snapshot():
+    kafka = Kafka(1)
+    kafka.send(None, {"id": 1, "exposed": 1})
+    kafka.start = 1
+    with Cluster(with_added_column()) as cluster:
+        write_as_earlier(cluster, [1, 1])
+        run(cluster, "backup", cluster.folder / "backup")
+        with KafkaFeed(cluster) as feed:
+            kafka.send(None, {"id": 2, "exposed": 1})
+            feed.await_rows(cluster, "item", [(1, 1), (2, 1)])
+
+            cluster.restore(cluster.folder / "backup")
+
+            wait_for(lambda: feed.has_stopped() or rows(cluster, "item") == [(1, 1), (2, 1)])
+            assert not feed.has_stopped(), feed.error()
