@@ -88,6 +88,8 @@ pub enum ErrorCode {
     NotAcked,
     /// Another reader has the subscription's lease, or has had a later one.
     LeaseConflict,
+    /// The cursor is of a cluster that has replaced this one by a restore. A snapshot from here would take its reader back.
+    ClusterReplaced,
     /// What follows the cursor cannot be served exactly.
     CursorGone,
     /// A restore has undone a position in `at_least` or `follows`, as its `history` shows.

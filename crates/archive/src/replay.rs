@@ -1,6 +1,7 @@
 //! Makes the logs of a past time, from the latest backup before it and the records since; and restores them.
 //!
 //! A time that the archive does not cover is an error, and so is any damage on the way to it. Each names the last good time.
+//! What is pruned while it is being read is no damage.
 
 use std::{
     io::{BufReader, BufWriter, Write},
@@ -24,6 +25,13 @@ use crate::{
     object::{Damage, Object, Writer},
     store::StoreError,
 };
+
+/// A restore is begun so often if what it reads is pruned.
+const ATTEMPTS: usize = 3;
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0} has been pruned of what was being read. Try again, if need be with a later time or a longer `--keep`")]
+struct Pruned(String);
 
 /// A bar on standard error, if that is a terminal.
 fn progress(what: &'static str, length: u64) -> ProgressBar {
@@ -101,6 +109,7 @@ impl<'a> Replay<'a> {
                 Err(error) if StoreError::is_cause_of(&error) => return Err(self.archive.unreachable(error)),
                 Err(_) if self.is_at(time) && self.logs.point() == good => return Ok(true),
                 Err(error) => {
+                    self.archive.check_kept(self.passed.number + 1)?;
                     bail!("{}: {error:#}. The last good time is {moment}", self.archive.name())
                 }
             }
@@ -150,6 +159,13 @@ impl Archive {
         error.context(format!("cannot read the archive {}", self.name()))
     }
 
+    /// Fails if the objects of a record's number have been pruned, or are about to be. The backups go first.
+    fn check_kept(&self, number: u64) -> Result<()> {
+        let backups = self.backups().map_err(|error| self.unreachable(error))?;
+        ensure!(backups.first().is_none_or(|first| first.record <= number), Pruned(self.name().to_owned()));
+        Ok(())
+    }
+
     /// Replays it to a time, as [`Replay::advance`] does. An earlier backup is taken in place of one that cannot be read, or from
     /// which the rows at that time are not known. The sources' rows go into a folder.
     pub(crate) fn seek(
@@ -173,6 +189,7 @@ impl Archive {
                 Ok(replay) => replay,
                 Err(error) if StoreError::is_cause_of(&error) => return Err(self.unreachable(error)),
                 Err(error) => {
+                    self.check_kept(backup.record)?;
                     failure.get_or_insert(error);
                     continue;
                 }
@@ -205,6 +222,23 @@ impl Archive {
     /// Unless that `is_copy`, the run ends: only a cluster that begins with this backup may add more. So whoever else restores it
     /// with the same arguments gets the same backup, until that cluster has.
     pub fn restore(&self, time: Option<Moment>, is_copy: bool, scratch: &Path, out: impl Write) -> Result<()> {
+        let mut attempts = (1..=ATTEMPTS).map(|number| (number, self.replay_for_restore(time, is_copy, scratch)));
+        let is_last = |(number, outcome): &(usize, Result<_>)| {
+            *number == ATTEMPTS || !outcome.as_ref().is_err_and(|error| error.is::<Pruned>())
+        };
+        let (replay, head, id) = attempts.find(is_last).expect("one is the last").1?;
+        let mut out = BufWriter::new(out);
+        replay.logs.save(id, (!is_copy).then_some(head.record.last), &mut out)?;
+        Ok(out.flush()?)
+    }
+
+    /// Gives the logs to restore, the head that they are of, and the backup's id.
+    fn replay_for_restore(
+        &self,
+        time: Option<Moment>,
+        is_copy: bool,
+        scratch: &Path,
+    ) -> Result<(Replay<'_>, Head, u64)> {
         let mut head = self.head_after(time)?;
         let (mut replay, reaches) = self.seek((time, &head), scratch, Purpose::Backup)?;
         ensure!(
@@ -213,9 +247,8 @@ impl Archive {
             self.name(),
             replay.moment()
         );
-        let mut has_lost = false;
+        let (mut point, mut has_lost) = (replay.logs.point(), false);
         let id = loop {
-            let point = replay.logs.point();
             let (after, epochs) = match &head.record.kind {
                 Kind::Restored { after, epochs } => (*after, epochs.clone()),
                 _ => (head.number, Vec::new()),
@@ -229,13 +262,19 @@ impl Archive {
             if std::mem::replace(&mut has_lost, true) && head.record.kind == Kind::Cuts {
                 self.ask_for_pause(head.number)?;
             }
-            if time.is_none_or(|time| time.time == point.time) {
+            let is_plain = head.record.run.number == replay.passed.run.number && head.record.number == head.number;
+            if time.is_none() && is_plain && head.record.last.cut > replay.logs.point().cut {
+                // The rest is read once the run has ended, as more may be added than can be read meanwhile.
+                point = head.record.last;
+            } else if time.is_none_or(|time| time.time == point.time) {
                 replay.advance(time, &head)?;
+                point = replay.logs.point();
             }
         };
-        let mut out = BufWriter::new(out);
-        replay.logs.save(id, &mut out)?;
-        Ok(out.flush()?)
+        if replay.logs.point() != point {
+            replay.advance(time, &head)?;
+        }
+        Ok((replay, head, id))
     }
 
     /// Adds the record of a restore, unless another has come first.

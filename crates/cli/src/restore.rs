@@ -7,7 +7,7 @@ use std::{
     fmt::Display,
     fs,
     fs::File,
-    io::{self, BufReader, ErrorKind, Read, Seek},
+    io::{self, BufReader, ErrorKind, Read, Seek, SeekFrom},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -82,7 +82,7 @@ impl Restore {
                 archive.restore(self.at, self.as_copy, scratch.path(), &mut file)?;
                 drop(scratch);
                 file.rewind()?;
-                let Summary { cut, revision, point } = self.save(file, &archive.name())?;
+                let Summary { cut, revision, point, .. } = self.save(file, &archive.name())?;
                 crate::report_json(&json!({"cut": cut, "revision": revision, "time": format_time(point.time)}))
             }
         }
@@ -134,11 +134,15 @@ pub struct Restoring {
 impl Restoring {
     /// Lays out the backup's network by the flags, if `restore` has left one.
     pub fn find(data: &DataDir, placement: &PlacementFlags) -> Result<Option<Restoring>> {
-        let Some(file) = data.backup_to_restore()? else { return Ok(None) };
+        let Some(mut file) = data.backup_to_restore()? else { return Ok(None) };
+        let start = SeekFrom::Start(file.stream_position()?);
+        let Summary { predecessors, .. } = verify(&file).with_context(|| unusable(&data.backup_file()))?;
+        file.seek(start)?;
         let backup = Backup::open(BufReader::new(file)).with_context(|| unusable(&data.backup_file()))?;
         let Backup { header, catalog, .. } = &backup;
         let checked = Network::check(&catalog.network().definition)?;
-        let catalog = catalog.restore(&checked, placement.layout(&checked, None)?, header.id, header.at).into();
+        let catalog = catalog.restore(&checked, placement.layout(&checked, None)?, header.id, header.at);
+        let catalog = catalog.succeeding(predecessors.iter().map(|branch| branch.0)).into();
         // An `up` that was interrupted may have made some of the logs.
         data.remove_node_dirs()?;
         Ok(Some(Restoring { backup, catalog }))

@@ -5,6 +5,8 @@
 //! history. Any other is forged, foreign, of an earlier epoch, or of a history that a restore has undone.
 //!
 //! While tenants are behind in a partial watch, its cursors also have a digest of who is. So only a watch with the same rows goes on from one.
+//!
+//! Those of a restored cluster end with its [`Predecessors`]. One of these that still runs must not send their reader to a snapshot.
 
 use std::{collections::BTreeSet, fmt, io::Write, str::FromStr};
 
@@ -89,12 +91,51 @@ impl Scope {
     }
 }
 
+/// The last clusters that one has replaced by restores, each by the lower half of a branch's id. Unused places have 0.
+///
+/// They are not signed: a predecessor need not have the secret, and whoever forges them only gets another refusal.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Predecessors([u32; 4]);
+
+impl Predecessors {
+    const SEPARATOR: char = '_';
+
+    fn last_of(branches: impl DoubleEndedIterator<Item = u32>) -> Predecessors {
+        let mut latest = branches.rev();
+        Predecessors(std::array::from_fn(|_| latest.next().unwrap_or_default()))
+    }
+
+    /// Takes them off the end of a cursor.
+    fn split(text: &str) -> Option<(&str, Predecessors)> {
+        let mut parts = text.split(Predecessors::SEPARATOR);
+        let cursor = parts.next()?;
+        let branches: Vec<u32> = parts.map(|it| u32::from_str_radix(it, 16).ok()).collect::<Option<_>>()?;
+        Some((cursor, Predecessors::last_of(branches.into_iter())))
+    }
+
+    /// The latest is last.
+    fn branches(self) -> impl Iterator<Item = u32> {
+        self.0.into_iter().rev().filter(|&it| it != 0)
+    }
+
+    fn include(self, lineage: &Lineage) -> bool {
+        self.branches().any(|branch| lineage.ids().any(|id| id.0 as u32 == branch))
+    }
+}
+
 /// The name of a cut. To clients it is an opaque string.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Eq)]
 pub struct Cursor {
     cut: Cut,
     mac: u64,
     behind: BehindDigest,
+    predecessors: Predecessors,
+}
+
+impl PartialEq for Cursor {
+    fn eq(&self, other: &Cursor) -> bool {
+        (self.cut, self.mac, self.behind) == (other.cut, other.mac, other.behind)
+    }
 }
 
 impl Cursor {
@@ -121,14 +162,23 @@ impl Cursor {
     pub(crate) fn kept_by(subscription: &Summary) -> Option<[Cursor; 2]> {
         let (acked, macs) = subscription.acked.zip(subscription.macs)?;
         let cuts = [acked.unchanged_since, acked.cursor.1];
-        Some([0, 1].map(|index| Cursor { cut: cuts[index], mac: macs[index], behind: acked.behind[index] }))
+        let predecessors = Predecessors::default();
+        Some([0, 1].map(|index| Cursor {
+            cut: cuts[index],
+            mac: macs[index],
+            behind: acked.behind[index],
+            predecessors,
+        }))
     }
 }
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{:0MAC_DIGITS$x}", self.cut, self.mac)?;
-        if self.behind.is_nobody() { Ok(()) } else { write!(f, "-{:0MAC_DIGITS$x}", self.behind.0) }
+        if !self.behind.is_nobody() {
+            write!(f, "-{:0MAC_DIGITS$x}", self.behind.0)?;
+        }
+        self.predecessors.branches().try_for_each(|branch| write!(f, "{}{branch:08x}", Predecessors::SEPARATOR))
     }
 }
 
@@ -138,8 +188,9 @@ impl FromStr for Cursor {
     fn from_str(text: &str) -> Result<Self, Refusal> {
         let word = |text: &str| u64::from_str_radix(text, 16).ok().filter(|_| text.len() == MAC_DIGITS);
         let parse = |(cut, rest): (&str, &str)| {
+            let (rest, predecessors) = Predecessors::split(rest)?;
             let (mac, behind) = rest.split_once('-').map_or((rest, Some(0)), |(mac, behind)| (mac, word(behind)));
-            Some(Cursor { cut: Cut(cut.parse().ok()?), mac: word(mac)?, behind: BehindDigest(behind?) })
+            Some(Cursor { cut: Cut(cut.parse().ok()?), mac: word(mac)?, behind: BehindDigest(behind?), predecessors })
         };
         bare(text).split_once('-').and_then(parse).ok_or_else(|| {
             Refusal::new(ErrorCode::BadCursor, "that is no cursor; send an event's id, or an answer's `cursor`")
@@ -151,17 +202,25 @@ impl FromStr for Cursor {
 pub(crate) struct CursorKey {
     current: Hmac<Sha256>,
     accepted: Option<Hmac<Sha256>>,
+    predecessors: Predecessors,
 }
 
 impl CursorKey {
-    pub(crate) fn new(secrets: &Secrets) -> Self {
+    /// The `predecessors` are the catalog's, which never change.
+    pub(crate) fn new(secrets: &Secrets, predecessors: &[u64]) -> Self {
         let key =
             |secret: &[u8]| Hmac::new_from_slice(secret).expect("HMAC takes a key of any length").chain_update(PURPOSE);
-        CursorKey { current: key(&secrets.current), accepted: secrets.accepted.as_deref().map(key) }
+        let predecessors = Predecessors::last_of(predecessors.iter().map(|&branch| branch as u32));
+        CursorKey { current: key(&secrets.current), accepted: secrets.accepted.as_deref().map(key), predecessors }
     }
 
     pub(crate) fn name(&self, epoch: Epoch, lineage: &Lineage, cut: Cut, behind: BehindDigest) -> Cursor {
-        sign(&self.current, epoch, lineage, cut, behind)
+        self.with_predecessors(sign(&self.current, epoch, lineage, cut, behind))
+    }
+
+    /// A cursor as this cluster gives it out.
+    pub(crate) fn with_predecessors(&self, cursor: Cursor) -> Cursor {
+        Cursor { predecessors: self.predecessors, ..cursor }
     }
 
     /// As [`CursorKey::check`], with the refusal. The cursors that a subscription keeps were checked when they were acknowledged, and stay
@@ -171,8 +230,14 @@ impl CursorKey {
         if of.filter(is_present).and_then(Cursor::kept_by).is_some_and(|kept| kept.contains(&cursor)) {
             return Ok(cursor.cut);
         }
-        let why = "the cursor is of another cluster, or of a history that was undone; start from a snapshot";
-        self.check(tip, cursor).ok_or_else(|| Refusal::new(ErrorCode::CursorGone, why))
+        self.check(tip, cursor).ok_or_else(|| {
+            if cursor.predecessors.include(&tip.lineage) {
+                let why = "the cursor is of a cluster that has replaced this one by a restore; read from that one";
+                return Refusal::new(ErrorCode::ClusterReplaced, why);
+            }
+            let why = "the cursor is of another cluster, or of a history that was undone; start from a snapshot";
+            Refusal::new(ErrorCode::CursorGone, why)
+        })
     }
 
     /// The cut that a cursor names, if it is of this cluster and of the history that leads to `tip`.
@@ -193,7 +258,8 @@ fn sign(key: &Hmac<Sha256>, epoch: Epoch, lineage: &Lineage, cut: Cut, behind: B
         mac.update(&[&b"behind"[..], &behind.0.to_le_bytes()].concat());
     }
     let digest = mac.finalize().into_bytes();
-    Cursor { cut, behind, mac: u64::from_le_bytes(*digest.first_chunk().expect("a digest is longer than a word")) }
+    let mac = u64::from_le_bytes(*digest.first_chunk().expect("a digest is longer than a word"));
+    Cursor { cut, mac, behind, predecessors: Predecessors::default() }
 }
 
 #[cfg(test)]
@@ -221,18 +287,18 @@ mod tests {
 
     #[test]
     fn a_cursor_is_good_only_for_its_own_cut_history_and_secret() {
-        let (key, own) = (CursorKey::new(&Secrets::only("secret")), tip(40, 7));
+        let (key, own) = (CursorKey::new(&Secrets::only("secret"), &[]), tip(40, 7));
         let text = key.name(EPOCH, &own.lineage, Cut(42), BehindDigest(0)).to_string();
         let check = |key: &CursorKey, tip: &Tip, text: &str| key.check(tip, text.parse().unwrap());
         assert_eq!(check(&key, &own, &text), Some(Cut(42)));
         let changing = Secrets { current: "another".into(), accepted: Some("secret".into()) };
-        assert_eq!(check(&CursorKey::new(&changing), &own, &text), Some(Cut(42)));
+        assert_eq!(check(&CursorKey::new(&changing, &[]), &own, &text), Some(Cut(42)));
         for refused in [
             check(&key, &own, &text.replacen("42", "43", 1)),
             check(&key, &Tip { epoch: Epoch { nonce: 3, ..EPOCH }, ..own.clone() }, &text),
             check(&key, &Tip { cut: Cut(41), ..own.clone() }, &text),
             check(&key, &tip(40, 8), &text),
-            check(&CursorKey::new(&Secrets::only("another")), &own, &text),
+            check(&CursorKey::new(&Secrets::only("another"), &[]), &own, &text),
         ] {
             assert_eq!(refused, None);
         }
@@ -241,7 +307,7 @@ mod tests {
 
     #[test]
     fn who_is_behind_can_be_neither_changed_nor_left_out() {
-        let (key, own) = (CursorKey::new(&Secrets::only("secret")), tip(40, 7));
+        let (key, own) = (CursorKey::new(&Secrets::only("secret"), &[]), tip(40, 7));
         let text = key.name(EPOCH, &own.lineage, Cut(42), BehindDigest(5)).to_string();
         let (bare, _) = text.rsplit_once('-').unwrap();
         let checked = [&text, bare, &format!("{bare}-{:016}", 6)].map(|text| key.check(&own, text.parse().unwrap()));
@@ -249,8 +315,21 @@ mod tests {
     }
 
     #[test]
+    fn only_a_predecessor_takes_a_cursor_for_its_successors() {
+        let key = CursorKey::new(&Secrets::only("secret"), &[1, 2, 3, 4, 5 | 1 << 40]);
+        let text = key.name(EPOCH, &tip(40, 7).lineage, Cut(42), BehindDigest(5)).to_string();
+        assert!(text.ends_with("_00000002_00000003_00000004_00000005"), "{text}");
+        let cursor: Cursor = text.parse().unwrap();
+        assert_eq!((cursor.to_string(), key.check(&tip(40, 7), cursor)), (text, Some(Cut(42))));
+        let other = CursorKey::new(&Secrets::only("another"), &[]);
+        let codes = [2, 5 | 1 << 40, 6, 7].map(|id| other.resolve(&tip(40, id), cursor, None).unwrap_err().code);
+        use ErrorCode::{ClusterReplaced, CursorGone};
+        assert_eq!(codes, [ClusterReplaced, ClusterReplaced, CursorGone, CursorGone]);
+    }
+
+    #[test]
     fn a_cursor_of_format_3_is_good_unless_a_branch_has_taken_its_cut() {
-        let (key, cursor) = (CursorKey::new(&Secrets::only("secret")), "42-023062f0c0bd69c4".parse().unwrap());
+        let (key, cursor) = (CursorKey::new(&Secrets::only("secret"), &[]), "42-023062f0c0bd69c4".parse().unwrap());
         assert_eq!([key.check(&tip(43, 7), cursor), key.check(&tip(42, 7), cursor)], [Some(Cut(42)), None]);
     }
 }

@@ -16,7 +16,7 @@ use std::{
 use bytes::Bytes;
 use cutwater_log_client::cut_follower::slot;
 use cutwater_protocol::{
-    EntryId,
+    BranchId, EntryId,
     catalog::{CatalogChange, StoredCatalog},
     log::{
         Command,
@@ -89,7 +89,9 @@ impl<R: Read> Backup<R> {
     pub fn verify(mut self) -> io::Result<Summary> {
         let (cuts, _) = self.read_rest(|_, reader| Ok(read_log(reader, Vec::new, || None)?.map(|it| it.head)))?;
         let point = point_of(&cuts)?;
-        Ok(Summary { cut: self.header.at.1.0, revision: self.catalog.present().number, point })
+        let StateMachine::Cuts(Cuts { lineage, replaces, .. }) = &cuts.machine else { unreachable!("it has a cut") };
+        let predecessors = lineage.ids().take(1).chain(*replaces).collect();
+        Ok(Summary { cut: self.header.at.1.0, revision: self.catalog.present().number, point, predecessors })
     }
 
     /// Reads it to its end, and gives its header and each log's state. A source's rows go into a new heap.
@@ -125,6 +127,7 @@ impl<R: Read> Backup<R> {
         if let StateMachine::Cuts(cuts) = &mut cuts.machine {
             cuts.required_catalog = 0;
             cuts.archives.clear();
+            cuts.replaces = None;
         }
         append(&mut cuts, &CutEntry { begins: Begins::Epoch(self.header.id), heads, ..CutEntry::default() });
         write(Publisher::Registry, self.registry)?;
@@ -170,6 +173,9 @@ pub struct Summary {
     /// Its cut, with the history.
     #[serde(skip)]
     pub point: Point,
+    /// A branch of each cluster that its restore replaces.
+    #[serde(skip)]
+    pub predecessors: Vec<BranchId>,
 }
 
 /// The cut at which the cut log has a state.

@@ -287,8 +287,9 @@ impl Replayer {
         self.logs.iter().all(|(&publisher, log)| log.began.position <= self.cuts().head(slot(publisher)).position)
     }
 
-    /// Writes a backup of its cut, with this id. As any backup, it has all of a batch within which that ends.
-    pub fn save(mut self, id: u64, out: impl Write) -> io::Result<()> {
+    /// Writes a backup of its cut, with this id, for a restore that `replaces` the history of a later cut. As any backup, it has all
+    /// of a batch within which its cut ends.
+    pub fn save(mut self, id: u64, replaces: Option<Point>, out: impl Write) -> io::Result<()> {
         let (catalog, point) = (self.catalog()?, self.point());
         self.logs.retain(|&log, it| {
             it.state.head.position.0 > 0 || !matches!(log, Publisher::Source(id) if catalog.is_only_staged(id))
@@ -296,6 +297,8 @@ impl Replayer {
         let sources = self.logs.keys().map(|&log| slot(log)).fold(catalog.lasting_sources(), usize::max);
         // Whether a new leader's first entry has followed the cut depends on the limit, and all hosts must come to one state.
         self.cuts.state.head.end = self.cuts().entry;
+        let StateMachine::Cuts(cuts) = &mut self.cuts.state.machine else { panic!("the cut log's state") };
+        cuts.replaces = replaces.filter(|it| it.epoch != point.epoch).and_then(|it| it.branch);
         self.logs.insert(Publisher::Cuts, self.cuts);
         let pages = Header::logs(sources).map(|log| {
             let state = self.logs.remove(&log).map(|log| log.state);

@@ -78,6 +78,11 @@ impl Lineage {
         self.branches[..self.branches.partition_point(|&(first, _)| first <= cut)].last().map(|&(_, id)| id)
     }
 
+    /// The ids of its branches, in order. No other cluster has any of them.
+    pub fn ids(&self) -> impl Iterator<Item = BranchId> {
+        self.branches.iter().map(|&(_, id)| id)
+    }
+
     /// The first of a program's fences after a cut.
     #[inline]
     pub fn fence_after(&self, program: ProgramId, cut: Cut) -> Option<Cut> {

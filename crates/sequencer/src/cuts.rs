@@ -183,6 +183,9 @@ pub struct Cuts {
     /// The `time` that goes with each of `heard`, unless that is from before format 13, and so is one itself.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub heard_time: BTreeMap<usize, u64>,
+    /// Only in a backup: a branch of the cluster that its restore replaces, if that is in another epoch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaces: Option<BranchId>,
 }
 
 fn is_zero(number: &u64) -> bool {

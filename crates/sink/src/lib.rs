@@ -13,7 +13,7 @@ mod shutdown;
 
 use std::{io::Read, sync::Arc, thread, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use cutwater_api::subscriptions::SubscriptionState;
 use cutwater_client::{Client, Consumer, Error, ErrorCode, EventKind, Start, Watch};
 
@@ -52,6 +52,9 @@ pub trait Target {
     /// Where it has come, unless it has no cursor.
     fn checkpoint(&mut self, subscription: &SubscriptionState) -> Result<Option<Checkpoint>>;
 
+    /// The cursor that it had at that call, even if that is of no use as a checkpoint. A snapshot would replace just this.
+    fn stored_cursor(&self) -> Option<&str>;
+
     /// Whether it does not know its cursor yet. It then takes the next event only as the occasion to find that out.
     fn must_ask(&self) -> bool {
         false
@@ -88,6 +91,20 @@ pub fn run(client: &Client, options: &Options, target: impl Target) -> Result<()
         if let Err(error) = sink.step() {
             sink.recover(error)?;
         }
+    }
+}
+
+/// Fails if a target's cursor is of a cluster that has replaced this one, which may not have been told.
+fn refuse_successor(client: &Client, subscription: &str, cursor: &str) -> Result<()> {
+    // This request changes nothing, and looks at the cursor before the query.
+    let Err(error) = client.columns(subscription, "any", cursor) else { return Ok(()) };
+    match if let Error::Refused(why) = &error { Some(why.code) } else { None } {
+        Some(ErrorCode::CursorGone | ErrorCode::BadCursor | ErrorCode::UnknownQuery) => Ok(()),
+        Some(ErrorCode::ClusterReplaced) => bail!(
+            "the target follows a cluster that has replaced this one by a restore, so it is left as it is. Stop this \
+             cluster. If the target is to go back to it all the same, delete the cursor that the target has stored"
+        ),
+        _ => Err(error.into()),
     }
 }
 
@@ -150,6 +167,9 @@ impl<T: Target> Sink<'_, T> {
             }
             checkpoint => checkpoint?,
         };
+        if let Some(cursor) = self.target.stored_cursor() {
+            refuse_successor(self.client, &state.name, cursor)?;
+        }
         if self.target.must_ask() {
             watch.seek(Start::Snapshot(Default::default()), None);
             return Ok(watch.connect()?);

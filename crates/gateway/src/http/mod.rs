@@ -175,7 +175,7 @@ pub fn serve(
             verifier: Mutex::new(verifier.clone()),
             oidc: oidc.clone(),
             role,
-            cursors: CursorKey::new(&options.secrets),
+            cursors: CursorKey::new(&options.secrets, driver.catalog.borrow().predecessors()),
             headers: HeaderEncoders::default(),
             redirector: Redirector::new(me, tls.is_some(), driver.policy.subscribe()),
         };

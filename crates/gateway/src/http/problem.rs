@@ -61,6 +61,7 @@ fn status(code: ErrorCode) -> StatusCode {
         | ErrorCode::ProgramFailed
         | ErrorCode::NotAcked
         | ErrorCode::LeaseConflict
+        | ErrorCode::ClusterReplaced
         | ErrorCode::RevisionConflict
         | ErrorCode::HostConflict
         | ErrorCode::HasFacts

@@ -12,7 +12,7 @@ use cutwater_protocol::{
     BehindDigest, Cut, Epoch, Position, SourcePositions, format_time,
     log::{Tip, subscriptions::Summary},
 };
-use cutwater_runtime::{Instant, Secrets};
+use cutwater_runtime::Instant;
 use cutwater_topology::{Catalog, Revision, RevisionId};
 
 use super::holds::Holds;
@@ -85,13 +85,12 @@ pub(super) struct Cuts {
 }
 
 impl Cuts {
-    pub(super) fn new(mut follower: CutFollower, secrets: &Secrets) -> Self {
+    pub(super) fn new(mut follower: CutFollower, key: CursorKey) -> Self {
         follower.kept_from = Cut(0);
-        let (key, headers) = (CursorKey::new(secrets), vec![None; CACHED_HEADERS]);
         Cuts {
             follower,
             key,
-            headers,
+            headers: vec![None; CACHED_HEADERS],
             revisions: BTreeMap::new(),
             registry_moves: VecDeque::new(),
             registry_moves_end: Cut(0),

@@ -66,7 +66,7 @@ pub use self::{
     shedding::RedirectPolicy,
     watch::QueryRead,
 };
-use crate::{Refusal, Token};
+use crate::{Refusal, Token, cursor::CursorKey};
 
 /// Gateways hear of an election, or of one another's health, within this time of each other.
 const REACH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -124,7 +124,7 @@ impl Gateway {
     /// A gateway that has yet to receive its first cut. The secrets are the cluster's, and sign cursors.
     pub fn new(io: &mut dyn Io, catalog: Arc<Catalog>, me: NodeId, secrets: &Secrets) -> Result<Gateway, Fatal> {
         let layout = catalog.layout.clone();
-        let cuts = Cuts::new(CutFollower::new(&layout, me), secrets);
+        let cuts = Cuts::new(CutFollower::new(&layout, me), CursorKey::new(secrets, catalog.predecessors()));
         Ok(Gateway {
             watches: Watches::new(&layout),
             examinations: Examinations::new(layout.clone()),

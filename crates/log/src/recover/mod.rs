@@ -105,6 +105,9 @@ pub enum RecoveryError {
          that is meant"
     )]
     Exposes(String, u64),
+    /// The network has errors that only a cluster which has had it may go on with.
+    #[error("{0}")]
+    NotAdmitted(String),
     /// The network gives a relation that has rows other columns or keys.
     #[error("the network does not fit the rows: {0}")]
     Misfit(#[from] StageError),
@@ -132,6 +135,7 @@ impl Recovery<'_> {
         report_losses(self, &survivors, (as_cuts(&cuts), &registry), &sources, &mut findings);
         sources.iter().for_each(|source| source.report(&sources, self.network, &mut findings));
 
+        let replaces = as_cuts(&cuts).lineage.ids().next();
         // It keeps the time of the cut before, as no one machine's clock may advance that.
         append(&mut cuts, &CutEntry { begins: Begins::Epoch(self.id), ..CutEntry::default() });
         let at = (as_cuts(&cuts).epoch.expect("one has just begun"), as_cuts(&cuts).cut);
@@ -149,6 +153,7 @@ impl Recovery<'_> {
         append(&mut registry, &Command::SetCatalog(CatalogChange::to(&catalog)));
 
         let StateMachine::Cuts(machine) = &mut cuts.machine else { panic!("the cut log's state") };
+        machine.replaces = replaces;
         machine.heads = [registry.head].into_iter().chain(sources.iter().map(|source| source.stable)).collect();
         let header = Header { id: self.id, at, sources: sources.len(), catalog: catalog.encode().into() };
         let [registry, cuts] = [registry, cuts].map(|state| Box::new(state.into_image().into_pages(FORMAT)) as Pages);
@@ -166,6 +171,7 @@ impl Recovery<'_> {
     ) -> Result<Option<Catalog>, RecoveryError> {
         let stored = Catalog::decode(&stored_catalog(registry).bytes, None).ok();
         let known = Vec::from_iter(survivors.catalogs().chain(&stored));
+        self.admit(known.iter().copied().chain(self.host_catalogs))?;
         let Some(&latest) = known.iter().max_by_key(|it| (it.present().number, it.version)) else { return Ok(None) };
         let revision = latest.present().number;
         // A host's may be of a history that is left out, so it lends no ids.
@@ -186,6 +192,15 @@ impl Recovery<'_> {
             findings.push(Finding::StagedLost { revision: revision + 1 });
         }
         Ok(Some(latest.clone()))
+    }
+
+    /// Refuses a network that `apply` would, unless the cluster has had it, or no catalog is left to say.
+    fn admit<'a>(&self, known: impl Iterator<Item = &'a Catalog>) -> Result<(), RecoveryError> {
+        let Err(errors) = Network::check_new(&self.network.definition) else { return Ok(()) };
+        let mut revisions = known.flat_map(Catalog::all_revisions).peekable();
+        let has_had = revisions.peek().is_none() || revisions.any(|it| it.network.definition.describes(self.network));
+        let outcome = if has_had { self.network.definition.check_as_in_0_2() } else { Err(errors) };
+        outcome.map_err(|errors| RecoveryError::NotAdmitted(errors.to_string()))
     }
 
     /// Every source that a catalog, a folder or the network knows. The first keep their ids, by which entries name them.

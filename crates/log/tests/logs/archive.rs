@@ -225,7 +225,7 @@ fn run(seed: u64) -> usize {
         let (mut replayer, mut saved) = (load(&backup), Vec::new());
         segments.iter().find(|segment| replayer.advance(pages(segment), (time, Cut(u64::MAX))).unwrap());
         assert_eq!((replayer.point().cut, digest(rows_of(&replayer))), expected);
-        replayer.save(2, &mut saved).unwrap();
+        replayer.save(2, None, &mut saved).unwrap();
         let restored = load(&saved);
         assert!(!restored.knows_rows() || digest(rows_of(&restored)) == expected.1, "a backup of {expected:?}");
         !restored.knows_rows()

@@ -266,6 +266,11 @@ impl Target for Webhook {
         Ok(checkpoint.map(|(cursor, unchanged_since)| Checkpoint { cursor, unchanged_since, may_be_ahead }))
     }
 
+    fn stored_cursor(&self) -> Option<&str> {
+        let own = self.previous.as_deref().filter(|_| self.has_objected)?;
+        Some(PartCursor::parse(own).map_or(own, |part| part.event))
+    }
+
     fn must_ask(&self) -> bool {
         self.must_ask
     }

@@ -345,6 +345,10 @@ impl Target for Database<'_> {
         self.read_checkpoint().map_err(|error| self.retry_if_missing(error))
     }
 
+    fn stored_cursor(&self) -> Option<&str> {
+        Some(&*self.cursor).filter(|cursor| !cursor.is_empty())
+    }
+
     fn apply(&mut self, kind: EventKind, cursor: &str, data: &mut dyn Read, _: &Lease) -> Result<()> {
         self.write_event(kind, cursor, data).map_err(|error| self.retry_if_missing(error))
     }

@@ -124,6 +124,9 @@ struct Past {
     /// Whether the cluster began with a backup.
     #[serde(default)]
     is_restored: bool,
+    /// See [`Catalog::predecessors`].
+    #[serde(default)]
+    predecessors: Vec<u64>,
     /// For each host that is draining, the nodes that have left it since.
     #[serde(default)]
     drained: BTreeMap<String, BTreeSet<NodeId>>,
@@ -273,6 +276,7 @@ impl Catalog {
             definitions: [network.definition.digest()].into(),
             outcomes: VecDeque::new(),
             is_restored: false,
+            predecessors: Vec::new(),
             drained: BTreeMap::new(),
             joining: BTreeSet::new(),
             retired: BTreeSet::new(),

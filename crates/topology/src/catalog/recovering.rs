@@ -58,6 +58,7 @@ impl Catalog {
             previous,
             definitions,
             quotas,
+            predecessors,
             // The logs say which relations there are, and all else is numbered anew.
             sources: _,
             lost_sources: _,
@@ -79,6 +80,7 @@ impl Catalog {
         let is_same = definition.describes(checked);
         self.add_revocations(revocations);
         self.past.previous = if is_same { previous.clone() } else { Some(definition.clone()) };
+        self.past.predecessors.clone_from(predecessors);
         self.past.definitions.extend(definitions);
         self.past.definitions.extend(latest.revisions.iter().map(|revision| revision.network.digest()));
         self.past.quotas = Some(quotas.as_ref().unwrap_or(present_quotas).max(present_quotas));

@@ -49,6 +49,17 @@ impl Catalog {
         Catalog { cluster: digest.finalize().into(), layout: Arc::new(layout), ..next }
     }
 
+    /// Notes that its cluster replaces those that have these branches of cuts.
+    pub fn succeeding(mut self, branches: impl IntoIterator<Item = u64>) -> Catalog {
+        self.past.predecessors.extend(branches);
+        self
+    }
+
+    /// The id of a branch of each cluster that its own has replaced by a restore, directly or not. The latest is last.
+    pub fn predecessors(&self) -> &[u64] {
+        &self.past.predecessors
+    }
+
     /// Whether its cluster began with a backup.
     pub fn is_restored(&self) -> bool {
         self.past.is_restored

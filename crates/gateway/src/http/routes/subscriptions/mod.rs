@@ -395,7 +395,7 @@ fn describe(app: &AppState, tip: &Tip, summary: Summary) -> SubscriptionState {
             .map(|(epoch, diff)| cursor((epoch, diff.after), Default::default())),
         acked: summary.acked.map(|acked| cursor(acked.cursor, acked.behind[1])),
         unchanged_since: crate::Cursor::kept_by(&summary)
-            .map(|[sent, _]| sent.to_string())
+            .map(|[sent, _]| app.cursors.with_predecessors(sent).to_string())
             .or_else(|| summary.acked.map(|acked| cursor((acked.cursor.0, acked.unchanged_since), acked.behind[0]))),
         resnapshot: summary.snapshot_order.is_some(),
         series: summary.series,

@@ -1,0 +1,155 @@
+"""A sink of a cluster that a restore has replaced leaves its target at the successor's history, and says why.
+
+A region loses its power, and is restored elsewhere. A new sink brings the target up to date. Then the old cluster and its sink
+start again. Nobody has told that cluster anything.
+"""
+
+import shutil
+import sqlite3
+import subprocess
+
+import pytest
+from harness import PORT, Cluster, Postgres, eventually, wait_for
+from harness.archives import Archive
+from harness.command import start_agent
+from harness.recovery import recover
+from harness.sinks import ALARMS, FILES, Receiver, error_of, order_snapshot, select, start_sink, stop, subscribe
+from harness.steps import run
+
+pytestmark = pytest.mark.bug(1350)
+REFUSAL = "has replaced this one"
+
+
+@pytest.fixture(params=["postgres", "webhook"])
+def target(request):
+    return request.getfixturevalue("postgres") if request.param == "postgres" else Receiver()
+
+
+def quarantined(target):
+    if isinstance(target, Postgres):
+        return {row[0] for row in select(target, "TABLE alarms") or []}
+    rows = set()
+    for event in list(target.events):
+        change = event["changes"].get("alarms", {})
+        rows = set() if event["event"] == "snapshot" else rows - {it[0] for it in change.get("delete", [])}
+        rows |= {it[0] for it in change.get("insert", [])}
+    return rows
+
+
+def deliver(cluster, target, vm, expected):
+    """Has a sink bring the target to a further write."""
+    sink = start_sink(cluster, target, "--lease", "2s")
+    cluster.write("s", insert={"e": [[vm, 22]]})
+    assert wait_for(lambda: quarantined(target) == expected), sink.said()
+    stop(sink)
+
+
+def back_up(cluster, name="backup"):
+    run(cluster, "backup", cluster.folder / name)
+    return cluster.folder / name
+
+
+def restored(old, backup, number=1):
+    """A cluster on other ports, with a secret of its own."""
+    new = Cluster(FILES, port=PORT + 100 * number)
+    subprocess.run([old.binary, "restore", backup, "--data", new.data()], check=True, capture_output=True)
+    return new
+
+
+def is_left_alone(cluster, target, *flags):
+    before, sink = quarantined(target), start_sink(cluster, target, *flags)
+    wait_for(lambda: sink.has_ended() or quarantined(target) != before)
+    return quarantined(target) == before and REFUSAL in error_of(sink)
+
+
+@pytest.mark.parametrize("means", ["backup", "recover", "archive"])
+def test_a_replaced_clusters_sink_takes_no_target_back(cluster, target, means):
+    deliver(cluster, target, "vm-1", {"vm-1"})
+    if means == "archive":
+        archive = Archive(cluster)
+        archive.stop(archive.start())
+        new = archive.restore()[0]
+    elif means == "recover":
+        recover(cluster)
+        new = restored(cluster, cluster.folder / "recovered")
+    else:
+        new = restored(cluster, back_up(cluster))
+    cluster.crash()
+    with new:
+        deliver(new, target, "vm-2", {"vm-1", "vm-2"})
+        cluster.start()
+        assert is_left_alone(cluster, target)
+        deliver(new, target, "vm-3", {"vm-1", "vm-2", "vm-3"})
+
+
+def test_it_is_so_after_two_restores_and_for_a_sink_that_has_never_run(cluster, target):
+    with restored(cluster, back_up(cluster)) as second:
+        third = restored(second, back_up(second), 2)
+    with third:
+        deliver(third, target, "vm-3", {"vm-3"})
+    assert is_left_alone(cluster, target)
+
+
+def test_it_is_so_if_the_archive_is_restored_at_a_time_of_an_earlier_cluster(cluster, target):
+    archive = Archive(cluster)
+    archiver = archive.start()
+    archive.catch_up()
+    time_of_first = archive.catch_up()
+    archive.stop(archiver)
+    cluster.stop()
+    with archive.restore()[0] as second:
+        archive.start(cluster=second)
+        archive.catch_up(second)
+        deliver(second, target, "vm-2", {"vm-2"})
+        with archive.restore("--at", time_of_first)[0] as third:
+            deliver(third, target, "vm-3", {"vm-3"})
+        assert is_left_alone(second, target)
+
+
+def test_neither_a_table_that_differs_nor_an_order_gets_round_that(cluster, postgres):
+    with restored(cluster, back_up(cluster)) as new:
+        deliver(new, postgres, "vm-2", {"vm-2"})
+    order_snapshot(cluster)
+    assert is_left_alone(cluster, postgres, "--table", "alarms=other")
+    postgres.sql("DELETE FROM cutwater_sinks")
+    deliver(cluster, postgres, "vm-1", {"vm-1"})
+
+
+def test_nor_does_half_a_snapshot(cluster):
+    receiver = Receiver()
+    with restored(cluster, back_up(cluster)) as new:
+        deliver(new, receiver, "vm-2", {"vm-2"})
+    receiver.cursor = f"!{receiver.cursor}!1"
+    assert is_left_alone(cluster, receiver)
+    receiver.cursor = None
+    deliver(cluster, receiver, "vm-1", {"vm-1"})
+
+
+def test_a_sink_follows_an_earlier_backup_and_a_cluster_that_is_set_up_anew(cluster, target):
+    first = back_up(cluster, "first")
+    cluster.restore(first)
+    cluster.restore(back_up(cluster))
+    deliver(cluster, target, "vm-1", {"vm-1"})
+    cluster.restore(first)
+    deliver(cluster, target, "vm-2", {"vm-2"})
+    cluster.stop()
+    shutil.rmtree(cluster.data())
+    cluster.start()
+    subscribe(cluster, {"alarms": ALARMS})
+    deliver(cluster, target, "vm-3", {"vm-3"})
+
+
+def test_the_quarantine_agent_is_not_sent_to_a_snapshot(cluster):
+    def stored():
+        with sqlite3.connect(new.folder / "agent.db") as db:
+            return db.execute("SELECT vm FROM quarantined").fetchall()
+
+    with restored(cluster, back_up(cluster)) as new:
+        new.write("s", insert={"e": [["vm-2", 22]]})
+        agent = start_agent(new, new.urls()[0])
+        eventually(lambda: "quarantine vm-2" in agent.said())
+        agent.process.kill()
+        (cluster.folder / "agent.db").symlink_to(new.folder / "agent.db")
+        agent = start_agent(cluster, cluster.urls()[0])
+        wait_for(lambda: agent.has_ended() or not stored())
+        assert stored() == [("vm-2",)] and REFUSAL in agent.said()
