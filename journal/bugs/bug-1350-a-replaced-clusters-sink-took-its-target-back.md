@@ -12,6 +12,6 @@ A sink also takes a snapshot for other reasons, such as a missing table or half 
 
 **The cost.** A cursor is 9 bytes longer for each of the last four restores. The first `up` after a restore reads the backup once more. A sink makes one more request when it starts or goes on elsewhere.
 
-**What is left.** A receiver without a cursor has nothing by which to tell. Nor are two clusters ordered if neither descends from the other. The same mistake in the Postgres feed is [bug 1430](bug-1430-a-replaced-clusters-feed-keeps-the-slot.md).
+**What is left.** Clusters that are not in one line are [bug 1433](bug-1433-two-clusters-take-one-target-from-each-other.md). The same mistake in the Postgres feed is [bug 1430](bug-1430-a-replaced-clusters-feed-keeps-the-slot.md).
 
 **The tests.** `tests/system/sinks/test_a_replaced_clusters_sink_takes_no_target_back.py`, and `only_a_predecessor_takes_a_cursor_for_its_successors` in `gateway/src/cursor.rs`.

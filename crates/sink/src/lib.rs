@@ -97,14 +97,13 @@ pub fn run(client: &Client, options: &Options, target: impl Target) -> Result<()
 /// Fails if a target's cursor is of a cluster that has replaced this one, which may not have been told.
 fn refuse_successor(client: &Client, subscription: &str, cursor: &str) -> Result<()> {
     // This request changes nothing, and looks at the cursor before the query.
-    let Err(error) = client.columns(subscription, "any", cursor) else { return Ok(()) };
-    match if let Error::Refused(why) = &error { Some(why.code) } else { None } {
-        Some(ErrorCode::CursorGone | ErrorCode::BadCursor | ErrorCode::UnknownQuery) => Ok(()),
-        Some(ErrorCode::ClusterReplaced) => bail!(
+    match client.columns(subscription, "any", cursor) {
+        Err(Error::Refused(why)) if why.code == ErrorCode::ClusterReplaced => bail!(
             "the target follows a cluster that has replaced this one by a restore, so it is left as it is. Stop this \
              cluster. If the target is to go back to it all the same, delete the cursor that the target has stored"
         ),
-        _ => Err(error.into()),
+        Err(Error::Refused(why)) if matches!(why.status, 400 | 404 | 410) => Ok(()),
+        outcome => Ok(outcome.map(drop)?),
     }
 }
 

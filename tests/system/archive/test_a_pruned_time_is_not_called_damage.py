@@ -29,7 +29,9 @@ def test_a_pruned_time_is_not_called_damage(cluster, s3, is_named):
 
     s3.intercept = pause
     words = [cluster.binary, "restore", "--archive", s3.url, "--as-copy", "--data", cluster.folder / "new"]
-    restore = subprocess.Popen([*words, *["--at", time] * is_named], env=s3.environment, stderr=subprocess.PIPE, text=True)
+    restore = subprocess.Popen(
+        [*words, *["--at", time] * is_named], env=s3.environment, stderr=subprocess.PIPE, text=True
+    )
     eventually(lambda: fetched and "has nothing before" in archive.try_restore("--at", time).stderr)
     restore.send_signal(signal.SIGCONT)
     said = restore.communicate()[1]

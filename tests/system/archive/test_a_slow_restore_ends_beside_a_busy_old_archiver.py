@@ -56,7 +56,9 @@ def test_a_slow_restore_ends_beside_a_busy_old_archiver(s3):
         try:
             done = subprocess.run(words, env=far, capture_output=True, text=True, timeout=270)
         except subprocess.TimeoutExpired as late:
-            pytest.fail(f"the restore has not ended in 270 s, and has said {late.stderr}. The archiver: {archiver.said()}")
+            pytest.fail(
+                f"the restore has not ended in 270 s, and has said {late.stderr}. The archiver: {archiver.said()}"
+            )
         finally:
             is_over.set()
             writer.join()

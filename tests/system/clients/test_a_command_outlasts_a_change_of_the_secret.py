@@ -36,7 +36,9 @@ def test_a_command_outlasts_a_change_of_the_secret(kind):
                 return wait_for(lambda: (id,) in rows(cluster, "t"))
             cluster.write("db", insert={"t": [[id]]})
             if kind == "sink":
-                return wait_for(lambda: any([id] in it["changes"].get("all", {}).get("insert", []) for it in receiver.events))
+                return wait_for(
+                    lambda: any([id] in it["changes"].get("all", {}).get("insert", []) for it in receiver.events)
+                )
             cut = status(cluster)["cut"]
             return wait_for(lambda: archive.note().get("cut", 0) > cut)
 

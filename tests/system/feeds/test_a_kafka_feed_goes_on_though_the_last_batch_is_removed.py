@@ -1,4 +1,4 @@
-"""A feed of a source that is `alone` goes on, though the broker removes a partition's last batch just after it was read.
+"""A feed of a source that is `alone` goes on, though the broker removes a partition's last batch once it is read.
 
 The backlog has a transaction, so the feed asks for its headers. By then the last batch is gone, header and all.
 """
@@ -20,7 +20,9 @@ class Cleaning(Kafka):
         return pack("ihqqqiii", 0, 0, end, end, 0, 0, -1, len(records)) + records
 
 
-@pytest.mark.parametrize("last", [pytest.param("record", marks=pytest.mark.bug(1373)), pytest.param("marker", marks=OPEN)])
+@pytest.mark.parametrize(
+    "last", [pytest.param("record", marks=pytest.mark.bug(1373)), pytest.param("marker", marks=OPEN)]
+)
 def test_a_kafka_feed_goes_on_though_the_last_batch_is_removed(last):
     files, kafka = network("item(name: symbol, state: symbol)"), Cleaning(1)
     files["network.toml"] = files["network.toml"].replace("keys.", "alone = true\nkeys.")

@@ -1,7 +1,7 @@
 """A sink of a cluster that a restore has replaced leaves its target at the successor's history, and says why.
 
-A region loses its power, and is restored elsewhere. A new sink brings the target up to date. Then the old cluster and its sink
-start again. Nobody has told that cluster anything.
+A region loses its power, and is restored elsewhere. A new sink brings the target up to date. Then the old
+cluster and its sink start again. Nobody has told that cluster anything.
 """
 
 import shutil
@@ -16,7 +16,6 @@ from harness.recovery import recover
 from harness.sinks import ALARMS, FILES, Receiver, error_of, order_snapshot, select, start_sink, stop, subscribe
 from harness.steps import run
 
-pytestmark = pytest.mark.bug(1350)
 REFUSAL = "has replaced this one"
 
 
@@ -62,6 +61,7 @@ def is_left_alone(cluster, target, *flags):
     return quarantined(target) == before and REFUSAL in error_of(sink)
 
 
+@pytest.mark.bug(1350)
 @pytest.mark.parametrize("means", ["backup", "recover", "archive"])
 def test_a_replaced_clusters_sink_takes_no_target_back(cluster, target, means):
     deliver(cluster, target, "vm-1", {"vm-1"})
@@ -82,6 +82,7 @@ def test_a_replaced_clusters_sink_takes_no_target_back(cluster, target, means):
         deliver(new, target, "vm-3", {"vm-1", "vm-2", "vm-3"})
 
 
+@pytest.mark.bug(1350)
 def test_it_is_so_after_two_restores_and_for_a_sink_that_has_never_run(cluster, target):
     with restored(cluster, back_up(cluster)) as second:
         third = restored(second, back_up(second), 2)
@@ -90,6 +91,7 @@ def test_it_is_so_after_two_restores_and_for_a_sink_that_has_never_run(cluster, 
     assert is_left_alone(cluster, target)
 
 
+@pytest.mark.bug(1350)
 def test_it_is_so_if_the_archive_is_restored_at_a_time_of_an_earlier_cluster(cluster, target):
     archive = Archive(cluster)
     archiver = archive.start()
@@ -106,6 +108,7 @@ def test_it_is_so_if_the_archive_is_restored_at_a_time_of_an_earlier_cluster(clu
         assert is_left_alone(second, target)
 
 
+@pytest.mark.bug(1350)
 def test_neither_a_table_that_differs_nor_an_order_gets_round_that(cluster, postgres):
     with restored(cluster, back_up(cluster)) as new:
         deliver(new, postgres, "vm-2", {"vm-2"})
@@ -115,6 +118,7 @@ def test_neither_a_table_that_differs_nor_an_order_gets_round_that(cluster, post
     deliver(cluster, postgres, "vm-1", {"vm-1"})
 
 
+@pytest.mark.bug(1350)
 def test_nor_does_half_a_snapshot(cluster):
     receiver = Receiver()
     with restored(cluster, back_up(cluster)) as new:
@@ -139,6 +143,23 @@ def test_a_sink_follows_an_earlier_backup_and_a_cluster_that_is_set_up_anew(clus
     deliver(cluster, target, "vm-3", {"vm-3"})
 
 
+def test_a_sink_follows_a_subscription_that_is_made_anew(cluster, target):
+    deliver(cluster, target, "vm-1", {"vm-1"})
+    cluster.ok("operator", "DELETE", "/v1/subscriptions/s")
+    subscribe(cluster, {"alarms": ALARMS})
+    deliver(cluster, target, "vm-2", {"vm-1", "vm-2"})
+
+
+@pytest.mark.known_issue(1433, match="is taken back")
+def test_nor_is_a_target_taken_from_a_cluster_that_was_set_up_anew(cluster):
+    deliver(cluster, receiver := Receiver(), "vm-1", {"vm-1"})
+    with Cluster(FILES, port=PORT + 100) as new:
+        subscribe(new, {"alarms": ALARMS})
+        deliver(new, receiver, "vm-2", {"vm-2"})
+    assert is_left_alone(cluster, receiver), "the target is taken back"
+
+
+@pytest.mark.bug(1350)
 def test_the_quarantine_agent_is_not_sent_to_a_snapshot(cluster):
     def stored():
         with sqlite3.connect(new.folder / "agent.db") as db:
