@@ -129,7 +129,10 @@ impl<R: Read> Backup<R> {
             cuts.archives.clear();
             cuts.replaces = None;
         }
-        append(&mut cuts, &CutEntry { begins: Begins::Epoch(self.header.id), heads, ..CutEntry::default() });
+        append(
+            &mut cuts,
+            &CutEntry { begins: Begins::Epoch(self.header.id), heads, marks_13: true, ..CutEntry::default() },
+        );
         write(Publisher::Registry, self.registry)?;
         write(Publisher::Cuts, cuts)
     }

@@ -139,6 +139,9 @@ fn draw(out: &mut dyn Write, Explanation { cursor, cut_info, nodes }: &Explanati
     if let Some(first) = nodes.iter().find(|node| matches!(node.kind, StepKind::Truncated { .. })) {
         let row = values(&first.row).replace('\'', r"'\''");
         let absent = if first.kind == (StepKind::Truncated { absent: true }) { "--absent " } else { "" };
+        if !absent.is_empty() && !nodes.iter().any(|node| is_cause(&node)) {
+            writeln!(out, "{NOTE}# the tree is cut off before any cause; give a higher --limit{NOTE:#}")?;
+        }
         let flags = format!("{absent}--from {} --at {cursor}", name(first));
         writeln!(out, "{NOTE}# to go on from the first mark, ask for the row '{row}' with {flags}{NOTE:#}")?;
     }
@@ -175,6 +178,9 @@ impl Drawing<'_> {
         is_drawn[index] = true;
         let inner = format!("{NOTE}{indent}{}", if premises.is_empty() { "   " } else { "│  " });
         let remark = match (node.partial, node.circular.is_empty()) {
+            (true, _) if matches!(node.kind, StepKind::Missing { .. }) => {
+                format!("  {MARK}not all deletions were searched{MARK:#}")
+            }
             (true, _) => format!("  {MARK}and more{MARK:#}"),
             (false, false) => format!("  {NOTE}also needs a row above{NOTE:#}"),
             (false, true) => String::new(),

@@ -1,6 +1,6 @@
 //! Code generation: writes the bytecode of one join, a literal at a time, and allocates its registers.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use cutwater_plan::{self as plan, Constant, Expression, Functor, Literal, Term, Test, Variable};
 use cutwater_rows::{Type, Value};
@@ -9,7 +9,7 @@ use cutwater_store::table::{
     words::{split_words, width},
 };
 
-use super::{AtomSource, Body, Inputs, Planner};
+use super::{AtomSource, Body, Inputs, Planner, sieves};
 use crate::{
     budget::Metered,
     eval::{
@@ -68,11 +68,24 @@ impl<'l, 'a, 'i> JoinWriter<'l, 'a, 'i> {
             JoinWriter { planner, body, seed, registers, assigned, temporaries: 0, choose_plans: BTreeMap::new() };
         let trigger = seed.map(|seed| writer.trigger(seed));
         writer.follow(sequence)?;
+        writer.add_sieves(start);
         planner.explanation.depth -= 2;
         let ops = Span::new(start..planner.code.ops.len());
         planner.code.triggers.extend(trigger.map(|trigger| Trigger { ops, ..trigger }));
         planner.charge(bytes)?;
         Ok(ops)
+    }
+
+    /// Adds those of the join that begins at this step.
+    fn add_sieves(&mut self, start: usize) {
+        let (Planner { code, temporaries, .. }, info) = (&mut *self.planner, &self.body.info);
+        let words =
+            |it: &Variable| self.assigned[it.0].map(|first| first..first + width(info.rule.variables[it.0]) as u32);
+        let parameters = &Vec::from_iter(info.parameters.iter().filter_map(words).flatten());
+        let is_constant = &|it: Register| [it, it - 1].iter().all(|first| temporaries.binary_search(first).is_err());
+        let setting = sieves::Setting { is_constant, parameters, is_query: info.is_query };
+        let found = sieves::find(code, start..code.ops.len(), &setting);
+        code.sieves.extend(found);
     }
 
     pub fn literal(&mut self, at: usize) -> Metered {
@@ -429,7 +442,23 @@ impl<'l, 'a, 'i> JoinWriter<'l, 'a, 'i> {
             };
             self.planner.code.tenant_registers.resize(self.planner.code.ops.len() - 1, None);
             self.planner.code.tenant_registers.push(register);
+            if let Some(columns) = self.claim_registers() {
+                self.planner.code.claim_registers.insert(self.planner.code.ops.len() - 1, (head.relation, columns));
+            }
         }
+    }
+
+    /// If the head is shared: the registers of its columns that lead to the tenants, provided that all are known.
+    fn claim_registers(&self) -> Option<BTreeMap<usize, Range<Register>>> {
+        let head = &self.body.info.rule.head;
+        let mut columns = BTreeMap::new();
+        for &column in self.planner.shared.get(&head.relation)?.iter().flat_map(|it| it.columns.keys()) {
+            if let Term::Variable(variable) = head.terms[column] {
+                let Operand { register, kind } = self.variable(variable)?;
+                columns.insert(column, register..register + width(kind) as Register);
+            }
+        }
+        Some(columns)
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod absences;
 mod adoption;
+mod blame;
 mod budgets;
 mod copies;
 mod costs;
@@ -14,6 +15,7 @@ mod intervals;
 mod joins;
 mod memory;
 mod naive;
+mod pairs;
 mod parallel;
 mod plans;
 mod profiles;

@@ -24,6 +24,7 @@ impl LogServer {
             self.clients.remove(&link);
             return Ok(());
         };
+        self.hear_client(io.now(), link.peer);
         match decode::<Call>(&message)? {
             Call::Hello { client } => {
                 for (older, _) in self.clients.extract_if(.., |_, nonce| *nonce == client) {
@@ -36,13 +37,15 @@ impl LogServer {
             Call::Ask { id, term, request, catalog } => {
                 self.handle_request(io, ReplyTo { link, id }, term, request, catalog)
             }
+            Call::Beat => {}
         }
         Ok(())
     }
 
     /// Tells the clients which history its logs are of, if that has changed. Call it before any write is answered.
     pub(super) fn name_ancestry(&mut self, io: &mut dyn Io) {
-        let (Some(cluster), version) = (self.peers.cluster(), self.peers.history_version()) else { return };
+        let Some(cluster) = self.peers.cluster() else { return };
+        let version = (self.peers.history_version(), self.peers.history().logs.keys().next().copied());
         if self.ancestry_version.replace(version) == Some(version) {
             return;
         }

@@ -17,6 +17,7 @@
 //! | state | where | why |
 //! |---|---|---|
 //! | a peer's `Progress`, and `msgs` | [`Group::on_connect`] | the peer may have lost what it had acknowledged |
+//! | a peer's `Progress` | `window` | the answer to a heartbeat is not always to bring one more append |
 //! | `term`, `vote` | `enter_term_as_voted` | this replica may have voted in that term before its disk went back |
 //! | `raft_log.committed` | [`Group::commit_if_present`] | a cut names only committed entries |
 //! | `raft_log.applied` | `mark_committed_as_applied` | saves a scan for membership changes |
@@ -31,6 +32,7 @@ mod sleep;
 mod snapshots;
 mod stopping;
 mod transit;
+mod window;
 
 use std::{cell::Cell, collections::VecDeque, io, sync::Arc, time::Duration};
 
@@ -103,8 +105,12 @@ pub(crate) struct Group {
     early_pre_vote: Option<(Message, usize)>,
     handover: Option<Handover>,
     probe: Probe,
+    /// Whether it has something that the write-ahead log shows only once that probe is done.
+    is_ahead_of_wal: bool,
     sleep: Sleep,
     transit: Transit,
+    /// For each follower, whether it has been sent an append beyond its window in this tick.
+    has_resent: [bool; 3],
     ticks_kept_up: u32,
     ticks_resigning: u32,
     /// Whether its host is about to stop.
@@ -178,8 +184,10 @@ impl Group {
             early_pre_vote: None,
             handover: None,
             probe: Probe::Done,
+            is_ahead_of_wal: false,
             sleep: Sleep::Awake(0),
             transit: Transit::default(),
+            has_resent: [false; 3],
             ticks_kept_up: 0,
             ticks_resigning: 0,
             is_stopping: false,
@@ -232,7 +240,7 @@ impl Group {
 
     /// Whether a folder that reaches the write-ahead log's durable end has all that this seat has promised.
     pub(crate) fn is_covered_by_wal(&self) -> bool {
-        !self.is_recovering() && self.probe == Probe::Done
+        !self.is_recovering() && !self.is_ahead_of_wal
     }
 
     /// Whether it is recovering, knows its target, and is being sent the entries up to there.
@@ -383,7 +391,7 @@ impl Group {
             self.raft.on_persist_entries(end.index, end.term);
         }
         if matches!(self.probe, Probe::Written(lsn) if lsn <= wal.durable()) {
-            self.probe = Probe::Done;
+            (self.probe, self.is_ahead_of_wal) = (Probe::Done, false);
         }
         if let Some(target) = self.recovery.as_ref().and_then(Recovery::target)
             && self.store().at(self.raft.raft_log.persisted) >= Some(target)
@@ -396,6 +404,7 @@ impl Group {
             if let Some(&(lsn, _)) = self.writes.back().filter(|_| self.probe != Probe::Wanted) {
                 self.probe = Probe::Written(lsn);
             }
+            self.is_ahead_of_wal = self.probe != Probe::Done;
         }
         let last_write = self.writes.back().map_or(wal.durable(), |&(lsn, _)| lsn);
         self.tell_of_seal(peers, false);
@@ -442,6 +451,10 @@ impl Group {
             MessageType::MsgTimeoutNow if !self.is_electable => return Ok(()),
             MessageType::MsgRequestPreVote if self.is_following() => {
                 self.on_pre_vote(message);
+                return Ok(());
+            }
+            MessageType::MsgHeartbeatResponse => {
+                self.on_heartbeat_response(message);
                 return Ok(());
             }
             MessageType::MsgAppend if current => self.leader_commit = message.commit,
