@@ -82,6 +82,6 @@ The model has the arbiter, grants that their process never hears, and starts tha
 | faults, beside lost disks | moves | starts | states |
 |---|---|---|---|
 | machines are replaced under their names, and run on | 0; 1 | 3; 2 | 2,677,945; 3,425,088 |
-| a stopped machine is restored or cloned with its memory | 0; 1 | 2; 2 | 463,229; 2,806,685 |
+| a stopped machine is restored or cloned with its memory | 0; 1 | 3; 2 | 31,404,442; 2,806,685 |
 
 It loses the write if a mate may vouch without the arbiter, if an arbiter that has restarted counts, or if any tenure up to a noted claim passes for unused.

@@ -490,7 +490,7 @@ fn nor_does_one_after_more_restarts() {
 }
 
 #[test]
-#[ignore = "it takes minutes, and some gigabytes"]
+#[ignore = "it takes ten minutes, and many gigabytes"]
 fn nor_does_one_with_an_arbiter_or_after_a_start_that_was_cut_short() {
     for faults in [replacing(0, 3), replacing(1, 2), restoring(1, 2), restoring(0, 3)].map(with_all) {
         println!("{faults:?}: {} states", search(faults, None).unwrap());
