@@ -37,6 +37,8 @@ pub struct Report {
     pub evaluable_tenants: BTreeMap<Arc<str>, (Epoch, Cut, u64)>,
     /// In a staged version, the tenants whose rows have not changed since their trials failed, each with the cut that was tried.
     pub failed_trials: BTreeMap<Arc<str>, (Epoch, Cut)>,
+    /// Why the latest trial of each tenant that waits has failed. That may have another cause than its gap began with.
+    pub trial_failures: BTreeMap<Arc<str>, Failure>,
     /// Which incarnation of its node it is, which the reporter fills in.
     pub incarnation: Incarnation,
     /// The version of its catalog, which the reporter fills in.
@@ -204,6 +206,9 @@ pub struct SourceReport {
     pub transaction_bytes: u64,
     /// Some of the producers that hold it out of the cuts, with a `continued` write.
     pub holders: Vec<String>,
+    /// That of its last entry's term.
+    #[serde(default)]
+    pub generation: u64,
 }
 
 /// How far a node has come.
@@ -234,6 +239,9 @@ pub struct HostStatus {
     pub processes: Option<usize>,
     /// How many files each may open, by the last that was heard of it.
     pub open_files: Option<u64>,
+    /// Whether it had `--no-logs` then.
+    #[serde(default)]
+    pub takes_no_logs: bool,
     /// Whether it knows of a history that the cluster has lost. The catalog may then not list it.
     pub has_lost_history: bool,
 }

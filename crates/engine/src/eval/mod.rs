@@ -11,9 +11,10 @@
 //! - `late_indexes` takes the indexing of a large step's rows off the way to its result.
 //! - `dry_run` finds beforehand what a query needs of public views.
 //! - `from_filters` is a second way to evaluate a query from scratch.
-//! - `stopwatch` notes where a program's time goes, and `sampler` whose it is.
+//! - `stopwatch` notes where a program's time goes, and `sampler` whose it is, for which `claims` finds the tenants of shared rows.
 
 pub(crate) mod aggregate;
+pub(crate) mod claims;
 pub(crate) mod code;
 pub(crate) mod dred;
 mod dry_run;
@@ -186,7 +187,10 @@ impl Derived {
                 with_touched(join, trigger, |join, rows| {
                     let task = Task { ops: trigger.ops, seeds: Some((trigger, rows)) };
                     match &mut deferred.lanes {
-                        lanes if lanes.is_empty() => *lanes = join.begin(task)?,
+                        lanes if lanes.is_empty() => {
+                            join.prepare(rows.len());
+                            *lanes = join.begin(task)?
+                        }
                         lanes => join.take_turn(task, lanes)?,
                     }
                     if !deferred.lanes.is_empty() {
@@ -209,6 +213,9 @@ impl Derived {
             Join { code, store, context, scratch, meter, reader, shared, borrowed: None, pass, head, maintenance };
         let done = work(&mut join, rounds);
         join.abandon();
+        if join.scratch.deferred.last().is_none_or(|paused| paused.lanes.is_empty()) {
+            join.forget();
+        }
         code.registers = scratch.frame.end();
         done
     }
