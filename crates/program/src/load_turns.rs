@@ -1,7 +1,7 @@
 //! A tenant's turn in a load, which may be the first to meet its runaway: after a restore, and at the end of a gap for all.
 //!
 //! A load has all of each tenant's rows, so the turn grows with the load's size. Each tenant that is set aside costs the others another load,
-//! so it also grows with their number.
+//! so that part also grows with their number.
 //!
 //! It needs [permits](super::permits), which show only that nobody has finished a cut by as much work. So the cut must be one at which every copy loads.
 
@@ -19,8 +19,8 @@ impl Setup {
     /// The turn in a load of so many bytes, after so many have been given up for a tenant.
     pub(crate) fn load_turn(&self, bytes: u64, rounds: usize) -> Option<Turn> {
         let usual = self.turn.as_deref()?;
-        let first = usual.work.saturating_mul(REPLAY_TURNS).saturating_add(bytes * WORK_PER_BYTE);
-        Some(Turn { work: first.saturating_mul(1 + rounds as u64), ..usual.clone() })
+        let more = bytes * WORK_PER_BYTE * (1 + rounds as u64);
+        Some(Turn { work: usual.work.saturating_mul(REPLAY_TURNS).saturating_add(more), ..usual.clone() })
     }
 }
 
