@@ -29,7 +29,7 @@ Such a turn has twice the usual work. A gap at a served cut would void cursors, 
 **The cause.** A load had no turns, as it has all of each tenant's rows, and as another copy may have finished its cut by a small step.
 
 **The fix** is in `program/src/load_turns.rs`. Every copy loads at the first cut of an epoch, and at the end of a gap for all, so there a permit says as much as for a step. The first cut of an epoch is the floor, and now needs a permit all the same.
-The turn is twice the usual work, and two units for each byte of the load. That part is multiplied by one more than the tenants that the cut has set aside, so that many large tenants do not cost a load each. To multiply all of it kept the others waiting for minutes behind 20 runaways. The trials of a failed program have that turn too.
+The turn is twice the usual work, and two units for each byte of the load. That part is multiplied by one more than the tenants that the cut has set aside, so that many large tenants do not cost a load each. To multiply all of it kept the others waiting for minutes behind 20 runaways. A join runs up to 16 runaways side by side, so a load that ends for one also names those that have taken three quarters of their turns. The trials of a failed program have that turn too.
 
 **The cost.** A lawful tenant beyond that turn is evaluated two or three times after a restore, and the others load once more. A heavy first cut waits for its permit.
 

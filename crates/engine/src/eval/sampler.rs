@@ -45,6 +45,12 @@ pub struct Turn {
     pub work: u64,
 }
 
+impl Turn {
+    fn work_for(&self, tenant: &[u8]) -> u64 {
+        self.work_of.get(Owner::of(tenant).name()).copied().unwrap_or(self.work)
+    }
+}
+
 /// What a program has sampled. That of a query does nothing.
 #[derive(Default)]
 pub struct Sampler {
@@ -108,6 +114,13 @@ impl Sampler {
     /// The tenant that has taken most of the step's work, unless more was nobody's.
     pub fn busiest(&self) -> Option<u32> {
         *self.shares.iter().max_by_key(|(_, share)| share.work)?.0
+    }
+
+    /// The tenants that have taken most of their turns' work.
+    pub fn nearly_delaying(&self, symbols: &Symbols) -> impl Iterator<Item = u32> {
+        self.shares.iter().filter_map(move |(&tenant, share)| {
+            (share.work > self.turn.as_ref()?.work_for(symbols.text(tenant?)) / 4 * 3).then_some(tenant?)
+        })
     }
 
     /// The most of the step's work that any one tenant may have taken.
@@ -187,10 +200,8 @@ impl Sampler {
         let share = self.shares.entry(tenant).or_default();
         share.add(more);
         let (Some(turn), Some(word)) = (&self.turn, tenant) else { return Ok(()) };
-        let work = |name| turn.work_of.get(name).copied().unwrap_or(turn.work);
-        let is_over = share.samples >= LEAST_SAMPLES
-            && share.time >= turn.time
-            && share.work > work(Owner::of(symbols.text(word)).name());
+        let is_over =
+            share.samples >= LEAST_SAMPLES && share.time >= turn.time && share.work > turn.work_for(symbols.text(word));
         self.delaying = tenant.filter(|_| is_over);
         if is_over { Err(Limit::Work) } else { Ok(()) }
     }

@@ -109,11 +109,15 @@ impl TenantTables {
 }
 
 impl DeltaRules {
-    /// The tenants without whose rows it would not have met a limit. Only an error has several.
+    /// The tenants without whose rows it would not have met a limit. Only an error has several, and a delay in a load.
     pub(super) fn blame(&self, limit: Limit) -> BTreeSet<Arc<str>> {
         let (sampler, symbols) = (&self.context.sampler, &self.context.symbols);
         let tenants = match limit {
             _ if self.tenant_tables.is_empty() => Vec::new(),
+            // The lanes of a join run several runaways side by side, and each would cost another load.
+            Limit::Work if sampler.delaying.is_some() && self.earlier_work.is_none() => {
+                Vec::from_iter(sampler.nearly_delaying(symbols).map(|word| symbols.text(word)))
+            }
             Limit::Work => Vec::from_iter(sampler.delaying.or(sampler.busiest()).map(|word| symbols.text(word))),
             Limit::Error => self.tenants_of_error().unwrap_or_default(),
             _ => Vec::from_iter(self.largest_tenant()),

@@ -59,6 +59,13 @@ fn the_work_of_a_group_is_that_of_the_tenant_who_demands_it() {
 }
 
 #[test]
+fn the_runaways_that_a_load_runs_side_by_side_are_named_together() {
+    let (evaluator, input) = program("r(t, 0) :- o(t, x), i = range(0, x), i band 1 = 2.", 4, Partition::WHOLE);
+    let named = load(with_turns(evaluator), input, (0..8).map(|n| format!("+bad{n},{HUGE}"))).unwrap().tenants;
+    assert!(named.len() > 1 && named.iter().all(|it| it.starts_with("bad")), "{named:?}");
+}
+
+#[test]
 fn many_small_groups_add_up_for_each_tenant_and_not_for_all() {
     let rules = "r(t, n) :- o(t, x), n = count : { i = range(x, x + 1000), i band 1 = 2 }.";
     let run = |tenants: usize| {
