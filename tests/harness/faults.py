@@ -37,10 +37,10 @@ def require_root() -> None:
         pytest.skip("it needs root")
 
 
-def limit(cluster: Cluster, option: str, value: int) -> Cluster:
+def limit(cluster: Cluster, option: str, value: int, binary: str = BINARY) -> Cluster:
     """Puts what the cluster starts from now on under a `ulimit`."""
     script = cluster.folder / "limited"
-    script.write_text(f'#!/bin/sh\nulimit {option} {value}\nexec "{BINARY}" "$@"\n')
+    script.write_text(f'#!/bin/sh\nulimit {option} {value}\nexec "{binary}" "$@"\n')
     script.chmod(0o755)
     cluster.binary = str(script)
     return cluster

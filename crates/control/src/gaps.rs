@@ -403,6 +403,7 @@ fn notice(program: ProgramId, epoch: Epoch, cuts: &Cuts, catalog: &Catalog) -> G
         delay: None,
         permits: workers.filter_map(|worker| Some((worker, cuts.permit(program, worker)?))).collect(),
         permits_from: cuts.permits_from(),
+        last_before_13: cuts.last_before_13(),
         lineage: cuts.lineage.clone(),
     }
 }

@@ -38,6 +38,13 @@ pub const MAX_INDEXES: usize = 30;
 /// The longest row of an answer, which goes in one piece to a gateway, and perhaps to the registry. Any row that was
 /// written fits.
 pub const MAX_ROW_BYTES: usize = 128 << 20;
+/// So much of a text is of the order of what its row takes anyway.
+const SHORT_TEXT_BYTES: usize = 256;
+
+/// What a text of this length counts for in each row of a program's output that has it.
+pub(crate) fn long_bytes(length: usize) -> i64 {
+    length.saturating_sub(SHORT_TEXT_BYTES) as i64
+}
 
 /// The limits of one tenant.
 #[derive(Clone, Copy, Debug)]
@@ -69,6 +76,7 @@ impl Budget {
     pub fn exceeded(self, limit: Limit) -> OverBudget {
         match limit {
             Limit::Error => unreachable!("only the rules that met an error can name it"),
+            Limit::Texts => unreachable!("an answer's texts count as its bytes"),
             Limit::Work => OverBudget::Work(self.work),
             Limit::Rows => OverBudget::Rows(self.rows),
             Limit::Bytes => OverBudget::Bytes(self.bytes),
@@ -120,6 +128,8 @@ pub enum Limit {
     Symbol,
     /// [`MAX_ROW_BYTES`].
     Row,
+    /// The long texts in a program's outputs.
+    Texts,
     /// See [`Derived::error`](crate::eval::Derived::error).
     Error,
 }

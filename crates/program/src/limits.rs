@@ -6,6 +6,8 @@
 //! The margin is on top of the highest `memory` that the program has had, as a restart may have lowered that.
 //!
 //! The first new cut is held to the limits again. So a program that has come to exceed them fails there, where it costs no cursor.
+//!
+//! The long texts of its outputs are counted exactly, and need no margin. But the cuts before format 13 were served without that limit.
 
 use std::sync::Arc;
 
@@ -20,6 +22,8 @@ const REPLAY_WORK: u64 = 2;
 /// A load at a cut that is known to have been finished does end. So it may take so many times the memory, and the patience.
 const FINISHED_MEMORY: u64 = 8;
 const FINISHED_PATIENCE: u64 = 64;
+/// The long texts of the outputs take the memory of their readers. So even a small program may have so many bytes of them.
+const LEAST_TEXTS: u64 = 1 << 30;
 
 /// What is known of a cut.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,6 +44,8 @@ pub(crate) struct Limits {
     pub(crate) memory: u64,
     /// What the process must not exceed even for a moment.
     pub(crate) ceiling: u64,
+    /// The long texts of one tenant in the stored outputs.
+    pub(crate) texts: u64,
     /// The base of the limit of work.
     pub(crate) work: u64,
     /// How much of a step one tenant may take.
@@ -62,6 +68,7 @@ impl Setup {
             _ => [self.highest_memory, self.work.max(self.highest_memory)],
         };
         let [memory, work] = bases.map(|it| it.saturating_mul(self.share.weight.into()));
+        let texts = if standing == Standing::Finished { u64::MAX } else { memory.max(LEAST_TEXTS).min(self.ulimit) };
         let (memory, ceiling) = (memory.min(self.ulimit), self.ulimit.saturating_add(self.ulimit / 4));
         let (memory, work) = match standing {
             Standing::New => (memory.min(self.new_cut_memory), work),
@@ -71,7 +78,7 @@ impl Setup {
             }
             Standing::Finished => (memory.saturating_mul(FINISHED_MEMORY), work),
         };
-        Limits { memory: memory.min(ceiling), ceiling, work, turn: None, lacks_turns: false }
+        Limits { memory: memory.min(ceiling), ceiling, texts, work, turn: None, lacks_turns: false }
     }
 }
 
@@ -82,13 +89,19 @@ impl ProgramNode {
         self.own_gaps.first_cut(epoch).max(self.published.filter(|&(of, _)| of == epoch).map(|(_, cut)| cut))
     }
 
+    /// The last cut that an earlier evaluation may have published, whatever the texts of its outputs.
+    fn last_with_any_texts(&self) -> Option<Cut> {
+        self.own_gaps.notice()?.last_before_13.min(self.replays_through())
+    }
+
     /// The last cut that the evaluator can be given now, as the next has other limits. `None` while it has its load, or a tenant's return.
     pub(crate) fn admissible(&self) -> Option<Cut> {
         if self.absences.returning.is_some() {
             return None;
         }
         let Some(written) = self.cut else { return self.inlet.released().is_none().then_some(self.last_cut()) };
-        let replays = [self.permitted_through(), self.replays_through()].into_iter().flatten();
+        let replays =
+            [self.permitted_through(), self.replays_through(), self.last_with_any_texts()].into_iter().flatten();
         let bounds = replays.filter(|&last| written < last).chain(self.closing_round());
         Some(bounds.fold(self.last_cut(), Cut::min))
     }
@@ -115,7 +128,11 @@ impl ProgramNode {
         let standing = self.standing();
         let turn = self.turn(standing);
         let lacks_turns = standing == Standing::Replayed && self.setup.turn.is_some();
-        self.runner.limit(Limits { turn, lacks_turns, ..self.setup.limits(standing) });
+        let limits = self.setup.limits(standing);
+        let has_any_texts =
+            self.unwritten_from().zip(self.last_with_any_texts()).is_some_and(|(cut, last)| cut <= last);
+        let texts = if has_any_texts { u64::MAX } else { limits.texts };
+        self.runner.limit(Limits { turn, lacks_turns, texts, ..limits });
         if self.cut.is_none() && self.runner.next_cut().is_some() {
             self.runner.patience().lower_to(match standing {
                 Standing::Finished => FINISHED_PATIENCE.saturating_mul(self.load_patience.max(Patience::LOAD)),

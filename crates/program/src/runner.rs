@@ -108,6 +108,7 @@ impl Runner {
         }
         let Some(mut evaluator) = self.evaluator.take() else { return self.pass_empty_cuts() };
         evaluator.limit(self.limits.memory, self.limits.ceiling, self.limits.work);
+        evaluator.limit_texts(self.limits.texts);
         evaluator.limit_turns(self.limits.turn.clone());
         let is_large = self.is_large();
         self.was_large = is_large;

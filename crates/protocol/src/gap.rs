@@ -59,6 +59,8 @@ pub struct GapNotice {
     pub permits: BTreeMap<u32, Cut>,
     /// The first cut that does.
     pub permits_from: Cut,
+    /// The last cut that a format before 13 has taken, if any.
+    pub last_before_13: Option<Cut>,
     /// The branches of the cuts, for a version that has been replaced and follows no input any more.
     pub lineage: Lineage,
 }

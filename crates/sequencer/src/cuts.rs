@@ -358,10 +358,15 @@ impl Cuts {
                 lineage: self.lineage.clone(),
                 last_earlier: self.last_earlier,
                 last_before_11: self.last_before_11(),
-                last_before_13: self.last_before(self.first_in_13),
+                last_before_13: self.last_before_13(),
             })
         };
         self.epoch.map_or(Reply::Unknown, tip)
+    }
+
+    /// The last cut that a format before 13 has taken, if any.
+    pub fn last_before_13(&self) -> Option<Cut> {
+        self.last_before(self.first_in_13)
     }
 
     fn last_before_11(&self) -> Option<Cut> {

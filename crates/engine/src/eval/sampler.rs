@@ -18,10 +18,10 @@ use cutwater_store::{
 
 use super::{
     claims::{Claim, Demanders},
-    code::{Maintenance, Op, Register},
+    code::{Maintenance, Op, Register, Span},
     join::Join,
 };
-use crate::budget::{Limit, Meter, Metered};
+use crate::budget::{Limit, Meter, Metered, long_bytes};
 
 /// The work between two samples.
 const SAMPLE_WORK: i64 = 1 << 13;
@@ -33,6 +33,8 @@ const RECURSION_WEIGHT: u64 = 3;
 const SETTLING_WORK: u64 = 16;
 /// Of the rows of outputs that are not stored, one in about so many is looked at.
 const SAMPLED_ROWS: usize = 64;
+/// About what so many rows take, without their long texts.
+const SAMPLE_BYTES: i64 = 64 * SAMPLED_ROWS as i64;
 
 /// How much of one step a tenant may take before it counts as [delaying](crate::Cause::Delay) the others. It must exceed both limits.
 #[derive(Clone, Debug)]
@@ -62,7 +64,7 @@ pub struct Sampler {
     pub demanders: Demanders,
     /// The tenant whose turn has ended the step.
     pub delaying: Option<u32>,
-    /// How many of the sampled rows of outputs that are not stored each tenant has, and how many rows come before the next such.
+    /// About how many bytes each tenant has in outputs that are not stored, and how many rows come before the next sample of those.
     pub unstored: BTreeMap<Box<[u8]>, i64>,
     unsampled_rows: usize,
     random: u32,
@@ -119,12 +121,6 @@ impl Sampler {
         self.shares.values().chain(self.claims.values()).map(|share| share.samples)
     }
 
-    /// Fixed intervals could fall in step with the rows.
-    fn random_below(&mut self, bound: usize) -> usize {
-        self.random = self.random.wrapping_add(0x9e37_79b9);
-        ((u64::from(self.random) * bound as u64) >> 32) as usize
-    }
-
     /// One for a lane on another thread, whose meter is unlimited.
     pub(super) fn for_lane(&self) -> Sampler {
         let mut lane = Sampler {
@@ -132,7 +128,7 @@ impl Sampler {
             random: self.random,
             ..Sampler::default()
         };
-        lane.unsampled_rows = lane.random_below(SAMPLED_ROWS);
+        lane.unsampled_rows = random_below(&mut lane.random, SAMPLED_ROWS);
         lane
     }
 
@@ -143,7 +139,7 @@ impl Sampler {
         let part = |Share { samples, .. }| spent.part(samples, (samples, all));
         for lane in lanes {
             self.random = lane.random;
-            lane.unstored.into_iter().for_each(|(tenant, rows)| *self.unstored.entry(tenant).or_default() += rows);
+            lane.unstored.into_iter().for_each(|(tenant, bytes)| *self.unstored.entry(tenant).or_default() += bytes);
             lane.claims.into_iter().for_each(|(claim, share)| self.claim(claim, part(share)));
             lane.shares.into_iter().try_for_each(|(tenant, share)| self.charge(tenant, part(share), symbols))?;
         }
@@ -223,7 +219,7 @@ impl Join<'_, '_> {
             return Ok(());
         }
         let (frame, sampler) = (&mut self.scratch.frame, &mut self.context.sampler);
-        let binding = sampler.random_below(frame.bindings());
+        let binding = random_below(&mut sampler.random, frame.bindings());
         let mut word = |register| word_at(frame.read(&[register])[0], binding);
         let spent = sampler.spent(self.meter.work);
         let weight = if self.maintenance == Maintenance::Dred { RECURSION_WEIGHT } else { 1 };
@@ -236,19 +232,36 @@ impl Join<'_, '_> {
         sampler.settle_if_due(&self.store.tables, &self.context.symbols)
     }
 
-    /// The step at this place is about to derive rows that are not stored.
-    pub(super) fn sample_unstored(&mut self, at: usize) {
+    /// The step at this place is about to derive rows that are not stored, from these registers. A long text is never passed over.
+    pub(super) fn sample_unstored(&mut self, at: usize, head: Span) {
         let Some(&Some(register)) = self.code.tenant_registers.get(at) else { return };
         let symbols = self.lent_symbols().unwrap_or(&self.context.symbols);
+        let table = &self.borrowed.map_or(&self.store.tables[..], |it| it.tables)[self.head as usize];
         let (frame, sampler) = (&mut self.scratch.frame, &mut self.context.sampler);
-        while sampler.unsampled_rows < frame.bindings() {
-            let tenant = symbols.text(word_at(frame.read(&[register])[0], sampler.unsampled_rows));
-            match sampler.unstored.get_mut(tenant) {
-                Some(rows) => *rows += self.pass.change,
-                None => _ = sampler.unstored.insert(tenant.into(), self.pass.change),
+        let mut charge = |tenant: u32, bytes: i64| match sampler.unstored.get_mut(symbols.text(tenant)) {
+            Some(sum) => *sum += self.pass.change * bytes,
+            None => _ = sampler.unstored.insert(symbols.text(tenant).into(), self.pass.change * bytes),
+        };
+        if long_bytes(symbols.longest()) > 0 {
+            for &offset in table.symbol_offsets().iter() {
+                let rows = frame.bindings();
+                let columns = frame.read(&[register, self.code.numbers(head)[offset as usize]]);
+                let lengths = (0..rows).map(|row| (row, long_bytes(symbols.text(word_at(columns[1], row)).len())));
+                lengths
+                    .filter(|&(_, bytes)| bytes > 0)
+                    .for_each(|(row, bytes)| charge(word_at(columns[0], row), bytes));
             }
-            sampler.unsampled_rows += 1 + sampler.random_below(2 * SAMPLED_ROWS);
+        }
+        while sampler.unsampled_rows < frame.bindings() {
+            charge(word_at(frame.read(&[register])[0], sampler.unsampled_rows), SAMPLE_BYTES);
+            sampler.unsampled_rows += 1 + random_below(&mut sampler.random, 2 * SAMPLED_ROWS);
         }
         sampler.unsampled_rows -= frame.bindings();
     }
+}
+
+/// Fixed intervals could fall in step with the rows.
+fn random_below(state: &mut u32, bound: usize) -> usize {
+    *state = state.wrapping_add(0x9e37_79b9);
+    ((u64::from(*state) * bound as u64) >> 32) as usize
 }

@@ -184,9 +184,9 @@ impl DeltaRules {
             let outputs = (0..).zip(&self.scratch.outputs).filter(|(id, _)| columns.contains_key(id) == of_tenants);
             outputs.map(|(_, output)| output.unstored_bytes).sum::<i64>()
         };
-        let sampled = || self.context.sampler.unstored.iter().filter(|(_, rows)| **rows > 0);
-        let (of_tenants, all_sampled) = (unstored(true), sampled().map(|(_, rows)| rows).sum());
-        sampled().for_each(|(tenant, &rows)| add_share(tenant, of_tenants, rows, all_sampled));
+        let sampled = || self.context.sampler.unstored.iter().filter(|(_, bytes)| **bytes > 0);
+        let (of_tenants, all_sampled) = (unstored(true), sampled().map(|(_, bytes)| bytes).sum());
+        sampled().for_each(|(tenant, &bytes)| add_share(tenant, of_tenants, bytes, all_sampled));
 
         let total = store.size().bytes + symbols.bytes() as i64 + of_tenants + unstored(false);
         let common = total - sizes.values().sum::<i64>();

@@ -9,11 +9,13 @@
 //! not stored, which a load holds. The limit is for what a step leaves, once all garbage is collected, so the verdict does not
 //! depend on how the program came to that cut. Meanwhile a step may add that much to what was there, all of which may be garbage or
 //! about to be deleted. A step that goes beyond either, or its [`WorkLimit`], is left half done, and the evaluator does nothing more.
+//! So is one that leaves too many [long texts](long_texts) in its outputs.
 
 pub(crate) mod adoption;
 mod blame;
 mod image;
 pub(crate) mod loader;
+mod long_texts;
 mod profile;
 pub(crate) mod ranked;
 
@@ -35,6 +37,7 @@ use smallvec::SmallVec;
 use self::{
     blame::TenantTables,
     loader::{InputLoader, Loaders},
+    long_texts::LongTexts,
 };
 use crate::{
     Cause, Evaluator, Exhausted, Part, Patience, Share, StepCost, Turn, WorkLimit,
@@ -95,6 +98,7 @@ pub struct DeltaRules {
     /// The name of each relation.
     relations: Vec<Box<str>>,
     tenant_tables: TenantTables,
+    long_texts: LongTexts,
     /// The tables that several workers hold alike, each with their number. This one is charged for only its part of those.
     replicated: Vec<(TableId, u32)>,
 }
@@ -153,6 +157,7 @@ impl DeltaRules {
         DeltaRules {
             derived,
             tenant_tables: TenantTables::new(plan, tenants, &loaders),
+            long_texts: LongTexts::new(tenants),
             loaders: Loaders::new(loaders, plan),
             outputs: plan.outputs().map(|(relation, _)| relation).collect(),
             uncounted: Uncounted::All,
@@ -199,6 +204,11 @@ impl DeltaRules {
     pub fn limit(&mut self, memory: u64, ceiling: u64, work: u64) {
         [self.memory, self.ceiling] = [memory, ceiling].map(|bytes| bytes.min(Meter::UNLIMITED as u64) as i64);
         self.work_limit.base = work;
+    }
+
+    /// Changes how many bytes of long texts one tenant may have in its stored outputs, or else each of those.
+    pub fn limit_texts(&mut self, bytes: u64) {
+        self.long_texts.limit = bytes;
     }
 
     /// Changes how much of a step one tenant may take.
@@ -360,6 +370,9 @@ impl DeltaRules {
         }
         let uncounted = std::mem::replace(&mut self.uncounted, Uncounted::Changes);
         self.metered(|derived, run| derived.run(uncounted, run))?;
+        if !self.long_texts.count(&self.outputs, &self.derived.store.tables, &self.context.symbols) {
+            return Err(Limit::Texts);
+        }
         self.is_up_to_date = true;
         Ok(Phase::Deriving)
     }
@@ -565,6 +578,9 @@ impl Evaluator for DeltaRules {
 
     fn exhausted(&self) -> Option<Exhausted> {
         let Phase::Exhausted(limit) = self.phase else { return None };
+        if limit == Limit::Texts {
+            return Some(self.long_texts.excess(&self.relations));
+        }
         Some(Exhausted { tenants: self.blame(limit), ..self.describe(limit)? })
     }
 

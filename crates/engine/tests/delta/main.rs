@@ -13,6 +13,7 @@ mod groups;
 mod in_place;
 mod intervals;
 mod joins;
+mod long_texts;
 mod memory;
 mod naive;
 mod parallel;

@@ -120,6 +120,7 @@ fn named_beside(returning: Tenants) -> Option<Arc<str>> {
         let (cut, floor, gaps, attempts, delay, permits, lineage) = Default::default();
         node.own_gaps.notice = Some(GapNotice {
             epoch: EPOCH,
+            last_before_13: None,
             cut,
             floor,
             gaps,

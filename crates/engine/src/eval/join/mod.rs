@@ -366,7 +366,7 @@ impl<'a> Join<'a, '_> {
             Op::InRange { bounds, number } => self.is_in_range(bounds, number),
             Op::Derive(head) => {
                 if self.maintenance == Maintenance::Stateless {
-                    self.sample_unstored(at);
+                    self.sample_unstored(at, head);
                 }
                 self.derive(head).map(|()| false)?
             }
