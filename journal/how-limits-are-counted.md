@@ -187,7 +187,7 @@ A storm makes views lag too, and must not lose its cores to forks. So at first a
 That allowance doubles every half second while the lag lasts: a tenant of ten million rows waits 3.5 s longer.
 
 A fork has the tenant's quotas once more, and a copy of its rows. So a forked tenant may take twice its `memory`, and twice its `history`. A query that exceeds a quota in the fork
-waits for its tenant, which alone can end it. So do all of them once the history is full. The diffs that a fork has made count against `history` only once the tenant has come to them.
+waits for its tenant, which alone can end it. The diffs that a fork has made have a `history` of their own, and count against the tenant's only once that has come to them.
 
 ## A program's memory
 

@@ -209,20 +209,30 @@ impl Tenant {
         let mut copy = Tenant::with_parallelism(self.budget, self.parallelism);
         copy.context.threading = self.context.threading;
         copy.highest = self.highest;
-        for (view, table) in views.into_iter().filter_map(|view| Some((view, self.views.own_table(view)?))) {
-            let mut rows = ChangesBuilder::default();
-            for id in table.ids() {
-                let count = table.count(id);
-                for _ in 0..count.unsigned_abs() {
-                    codec::encode_row(&mut rows, count, table, id, &self.context.symbols);
-                }
-                if rows.size() >= COPIED_BYTES {
-                    copy.change(view, &rows.finish());
-                }
-            }
-            copy.change(view, &rows.finish());
+        for view in views {
+            self.lists_of(view, COPIED_BYTES).for_each(|rows| copy.change(view, &rows));
         }
         copy
+    }
+
+    /// The rows of one of its own views, with what is staged, unless they take more than so many bytes.
+    pub fn rows_within(&self, view: usize, bytes: usize) -> Option<Changes> {
+        Some(self.lists_of(view, bytes).next().unwrap_or_default()).filter(|rows| rows.size() <= bytes)
+    }
+
+    /// The same in lists, each of which ends with the row that takes it beyond so many bytes.
+    fn lists_of(&self, view: usize, bytes: usize) -> impl Iterator<Item = Changes> {
+        let mut all = self.views.own_table(view).into_iter().flat_map(|table| table.ids().map(move |id| (table, id)));
+        std::iter::from_fn(move || {
+            let mut rows = ChangesBuilder::default();
+            while rows.size() <= bytes
+                && let Some((table, id)) = all.next()
+            {
+                let count = table.count(id);
+                (0..count.abs()).for_each(|_| codec::encode_row(&mut rows, count, table, id, &self.context.symbols));
+            }
+            (!rows.is_empty()).then(|| rows.finish())
+        })
     }
 
     /// Stages changes of a view, which has any number that the caller likes. Its rows are counted, as the inputs of

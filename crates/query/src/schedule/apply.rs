@@ -51,7 +51,11 @@ impl Tenants {
         match update {
             ViewUpdate::Partitioned(partitions) => {
                 for partition in partitions {
-                    let owner = self.find_or_create(&partition.tenant);
+                    let known = self.ids.get(&partition.tenant).copied();
+                    if known.is_none() && !self.backlog.is_operators && self.dormant.receive(view, &partition) {
+                        continue;
+                    }
+                    let owner = known.unwrap_or_else(|| self.find_or_create(&partition.tenant));
                     if let Some(fork) = self.forks.of(owner).filter(|fork| !fork.without.contains(&view)) {
                         fork.tenant.receive(view, cut, partition.clone(), &mut self.backlog);
                         self.schedule(owner.fork());
@@ -245,12 +249,13 @@ impl Tenants {
         }
         let id = TenantId(self.next_id);
         let text = str::from_utf8(name).expect("a symbol is text");
-        let tenant = Tenant::new(
+        let mut tenant = Tenant::new(
             id,
             text.into(),
             self.revisions.highest_quotas(text, self.catalog.former_quotas()),
             Parallelism::new(self.limits.large_step_work),
         );
+        tenant.wake(self.dormant.take(name));
         self.next_id += 1;
         self.ids.insert(name.into(), id);
         self.tenants.insert(id, tenant);

@@ -27,9 +27,6 @@ use crate::{
 
 /// A view lags once it is this far behind the registry.
 const VIEW_LAG: Duration = Duration::from_secs(1);
-/// A fork's diffs are beyond its tenant's cut, where none can be trimmed. So it goes on only until the tenant has this many
-/// times its quota of history.
-const HISTORY_FACTOR: u64 = 2;
 /// How many rows forks may copy and derive as soon as a view lags, and the time in which that allowance doubles.
 const FIRST_ALLOWANCE: u64 = 1 << 17;
 const DOUBLING_TIME: Duration = Duration::from_millis(500);
@@ -129,8 +126,9 @@ impl Tenants {
     /// Has as many of these tenants forked as the allowance pays for.
     fn make_forks(&mut self, now: Instant, ids: Vec<TenantId>, lagging: &BTreeSet<ViewId>) {
         let may_lead = |id: &TenantId| self.tenants[id].cut >= self.tenants[id].forks_from;
-        let with_room = ids.into_iter().filter(may_lead).filter(|&id| self.has_room_in_history(id));
-        let by_size = BTreeSet::from_iter(with_room.map(|id| (self.tenants[&id].rows_to_fork(lagging), id)));
+        let by_size = BTreeSet::from_iter(
+            ids.into_iter().filter(may_lead).map(|id| (self.tenants[&id].rows_to_fork(lagging), id)),
+        );
         let allowance = self.forks.allowance.get_or_insert(Allowance { since: now, spent: 0 });
         for (_, id) in Vec::from_iter(by_size.into_iter().take_while(|&(rows, _)| allowance.spend(now, rows))) {
             let tenant = self.schedule(id).expect("a tenant that waits");
@@ -164,7 +162,7 @@ impl Tenants {
         }
     }
 
-    /// Before a fork's step. It reads the history, which only its tenant keeps, and only up to its own cut.
+    /// Before a fork's step. It reads the history, which only its tenant keeps.
     pub(super) fn prepare_fork(&mut self, id: TenantId) {
         let Some((fork, tenant)) = self.forks.of(id).zip(self.tenants.get(&id)) else { return };
         fork.tenant.catch_up(&self.backlog);
@@ -228,12 +226,6 @@ impl Tenants {
         let is_behind = tenant.cut < fork.tenant.cut.min(recent) || lagging.iter().any(|&view| tenant.reads(view));
         // It cannot skip to the floor as its tenant has, so nothing else would bound its backlog.
         let is_left_behind = fork.tenant.cut.next() < tenant.cut.min(self.history.floor);
-        is_behind && !is_left_behind && self.has_room_in_history(id)
-    }
-
-    fn has_room_in_history(&self, id: TenantId) -> bool {
-        let Some(tenant) = self.get(id) else { return false };
-        let size = tenant.queries.keys().map(|&query| self.history.diffs.size_of(query) as u64).sum::<u64>();
-        size <= tenant.quotas.history.saturating_mul(HISTORY_FACTOR)
+        is_behind && !is_left_behind
     }
 }

@@ -17,6 +17,7 @@
 //! further task until the history has spilled what it should.
 
 mod apply;
+mod dormant;
 mod forks;
 mod lag;
 mod petitions;
@@ -42,7 +43,7 @@ use cutwater_topology::{Catalog, Limits, ViewId};
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
 
-use self::{forks::Forks, pool::WorkerPool, trials::Trials, upkeep::Upkeep};
+use self::{dormant::Dormant, forks::Forks, pool::WorkerPool, trials::Trials, upkeep::Upkeep};
 use crate::{
     backlog::{Backlog, Upstream},
     events::{Pin, ReadRequest, Requester, SavedAnswer, TenantEvent},
@@ -54,7 +55,7 @@ use crate::{
     tenant_id::TenantId,
 };
 
-pub(crate) use self::{lag::LagLimit, starvation::Starvation, upkeep::Counts};
+pub(crate) use self::{dormant::DORMANT_BYTES, lag::LagLimit, starvation::Starvation, upkeep::Counts};
 
 /// How many tenants are examined before the node attends to anything else.
 const STEPS_PER_POLL: usize = 128;
@@ -85,6 +86,7 @@ pub(crate) struct Tenants {
     pub(crate) wanted_views: Vec<(ViewId, Cut)>,
     ids: HashMap<Box<[u8]>, TenantId>,
     tenants: IndexMap<TenantId, Tenant, RandomState>,
+    dormant: Dormant,
     forks: Forks,
     next_id: u64,
     run_queue: VecDeque<TenantId>,
@@ -119,6 +121,7 @@ impl Tenants {
             wanted_views: Vec::new(),
             ids: HashMap::default(),
             tenants: IndexMap::default(),
+            dormant: Dormant::default(),
             forks: Forks::new(),
             next_id: 0,
             run_queue: VecDeque::new(),
@@ -137,7 +140,7 @@ impl Tenants {
         self.catalog = catalog.clone();
     }
 
-    /// The tenant of this name, if it has any rows or queries.
+    /// The tenant of this name, if it has any queries, or is not [`dormant`] for its rows.
     pub(crate) fn find(&self, name: &str) -> Option<TenantId> {
         self.ids.get(name.as_bytes()).copied()
     }
@@ -399,12 +402,13 @@ impl Tenants {
                 self.waiting.insert((stream, cut, id));
             }
             Step::Idle => {}
-            Step::Remove if id.is_fork() => {
+            Step::Remove(_) if id.is_fork() => {
                 if self.forks.of(id.parent()).is_none() {
                     self.forks.all.remove(&id);
                 }
             }
-            Step::Remove => {
+            Step::Remove(lists) => {
+                lists.iter().for_each(|(view, rows)| self.dormant.set(tenant.name.as_bytes(), *view, rows));
                 self.upkeep.forget(tenant);
                 self.ids.remove(tenant.name.as_bytes());
                 self.tenants.swap_remove(&id);
@@ -438,8 +442,8 @@ impl Tenants {
         }
         self.reconcile_fork(id, earlier_events);
         if let Some(owner) = self.tenants.get_mut(&id.parent()) {
-            self.upkeep.note_gaps(owner);
             owner.history_bound = owner.history_bound.saturating_add(self.history.diffs.size().saturating_sub(size));
+            self.upkeep.note_history(owner);
         }
         if self.history.diffs.resident() > before + SPILL_BYTES && self.history.should_spill() {
             self.throttled.insert(id);

@@ -17,6 +17,7 @@ use crate::{events::Pin, tenant::Tenant, tenant_id::TenantId};
 
 /// The counters that are sums over the tenants.
 const SUMS: [&str; 5] = ["queries", "suspended_queries", "view_rows", "derived_rows", "undefined_expressions_total"];
+const VIEW_ROWS: usize = 2;
 pub(crate) type Counts = [u64; SUMS.len()];
 
 #[derive(Default)]
@@ -43,6 +44,11 @@ impl Upkeep {
         let Tenant { queries, suspensions, usage, .. } = &*tenant;
         let counts = [queries.len() as u64, suspensions.len() as u64, usage.view_rows, usage.rows, usage.undefined];
         self.recount(tenant, counts);
+        self.note_history(tenant);
+    }
+
+    /// The same for its history and its gaps alone. Its fork adds to the history while it has no step.
+    pub(super) fn note_history(&mut self, tenant: &Tenant) {
         if tenant.history_bound as u64 > tenant.quotas.history {
             self.long_histories.insert(tenant.id);
         }
@@ -147,7 +153,8 @@ impl Tenants {
             tenant.history_bound = tenant.queries.keys().map(|&query| self.history.diffs.size_of(query)).sum();
             if tenant.history_bound as u64 > tenant.quotas.history {
                 self.upkeep.long_histories.insert(id);
-                tenant.trim(&mut self.history, &mut self.events);
+                let ahead = self.forks.of(id).map(|fork| fork.tenant.cut);
+                tenant.trim(ahead, &mut self.history, &mut self.events);
             }
         }
         self.history.maintain(io)
@@ -174,8 +181,10 @@ impl Tenants {
         self.passed = passed.min(ingested);
         self.backlog.compact(io, self.passed, |view| needed[&view].clone());
         self.revisions.forget_before(self.passed.min(self.history.floor));
+        let ((dormant, dormant_rows), mut totals) = (self.dormant.counts(), self.upkeep.totals);
+        totals[VIEW_ROWS] += dormant_rows;
         let mut counters = vec![
-            ("tenants", self.tenants.len() as u64),
+            ("tenants", self.tenants.len() as u64 + dormant),
             ("busy_tenants", self.pool.tenants().count() as u64),
             ("queued_tenants", self.pool.waiting() as u64),
             ("forked_tenants", self.forks.all.len() as u64),
@@ -184,7 +193,7 @@ impl Tenants {
             ("history_is_full", self.history.is_full().into()),
             ("public_rows", self.backlog.public_views.values().map(|public| public.rows.held() as u64).sum()),
         ];
-        counters.extend(SUMS.into_iter().zip(self.upkeep.totals));
+        counters.extend(SUMS.into_iter().zip(totals));
         let slowest = ids.into_iter().filter_map(|id| self.get(id)).min_by_key(|tenant| (tenant.cut, tenant.id));
         Stats { slowest: slowest.map(|tenant| (tenant.cut, tenant.name.clone())), counters }
     }

@@ -99,7 +99,7 @@ impl Tenant {
             let restored = (query.registered <= self.cut).then_some(Basis::Passed).or(text.restored);
             // A query that leaves the fork goes on in its tenant.
             fork.register(id, start, QueryText { restored, patience: Patience::new(1), ..text });
-            fork.queries[&id].first_cut = query.first_cut;
+            (fork.queries[&id].first_cut, fork.queries[&id].trimmed) = (query.first_cut, query.trimmed);
             // One that is suspended is compiled when it resumes.
             if fork.suspensions.copy(id, &self.suspensions) {
                 fork.uncompiled.remove(&(start, id));

@@ -15,6 +15,7 @@ use cutwater_protocol::{Cut, Marks, QueryId};
 use cutwater_rows::Changes;
 use cutwater_store::table::prefetch::prefetch;
 use cutwater_tenant::Basis;
+use cutwater_topology::ViewId;
 
 use super::{
     Tenant, ViewState,
@@ -77,8 +78,8 @@ pub(crate) enum Step {
     Wait(Upstream, Cut),
     /// Nothing, until it is scheduled again.
     Idle,
-    /// Be removed: it has no rows and no queries.
-    Remove,
+    /// Be removed: it has no queries, and only these few rows.
+    Remove(Vec<(ViewId, Changes)>),
 }
 
 impl Tenant {
@@ -164,8 +165,7 @@ impl Tenant {
             [&self.pending_reads, &self.saves].into_iter().filter_map(|reads| Some(reads.keys().next()?.0)).min();
         match self.staged_ahead.or(earliest(pending, requested)) {
             Some(cut) => Step::Wait(slowest, cut),
-            None if self.views.values().all(|state| state.rows == 0) && self.queries.is_empty() => Step::Remove,
-            None => Step::Idle,
+            None => self.dormant_rows().map_or(Step::Idle, Step::Remove),
         }
     }
 
@@ -343,7 +343,8 @@ impl Tenant {
                 }
             };
             let Some(queries) = ids.iter().map(|&id| self.live(id)).collect::<Option<Vec<_>>>() else { continue };
-            let first = queries.iter().map(|query| query.since).fold(requested, Cut::max);
+            // A fork's diffs may have been trimmed since the request, and the history then begins beyond this cut.
+            let first = queries.iter().map(|query| query.since.min(self.cut)).fold(requested, Cut::max);
             let (gaps, cut) = (self.suspensions.gaps_of(ids), first.max(not_before));
             let cut = match (&request, requester) {
                 (ReadRequest::Latest(_), _) => Some(gaps.last_outside(cut)).filter(|&cut| cut >= first),

@@ -9,6 +9,7 @@ mod combination;
 mod compiled;
 mod departure;
 mod diff;
+mod dormancy;
 mod ending;
 mod fork;
 mod frontier;

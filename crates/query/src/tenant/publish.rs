@@ -144,6 +144,10 @@ impl Tenant {
                     continue;
                 };
                 query.answer = Weak::new();
+                // It has been made before, and trimmed. A watch would follow it, and miss the others that have gone.
+                if diff.cut <= query.trimmed {
+                    diff.rows = DiffRows::NONE;
+                }
                 if query.failure.is_none() {
                     query.answer_bytes = query.answer_bytes.strict_add_signed(diff.growth);
                 }

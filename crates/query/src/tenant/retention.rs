@@ -3,8 +3,11 @@
 //! Diffs go when the floor passes them, unless an open watch has yet to send them. Beyond the quota `history` the oldest go in any case.
 //! Neither takes the diffs after a [pin](super::Pins) before that is archived. But a quota waits only for the pins that it finds at first, or
 //! a slow reader could keep ahead of it for ever. The answer at a later one is recomputed.
+//!
+//! The diffs that a [fork](super::Fork) has made ahead have the quota once more, so that they cost the queries that wait nothing. So a query's
+//! history may begin beyond its tenant's cut. No pin there is waited for, as the tenant may not come to it for long.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use cutwater_history::History;
 use cutwater_protocol::{Cut, QueryId};
@@ -50,9 +53,9 @@ impl Tenant {
         }
     }
 
-    /// Holds its history to its quota, as far as the pins allow for now.
-    pub(crate) fn trim(&mut self, history: &mut History, events: &mut Vec<TenantEvent>) {
-        let Trim { cuts, mut pins } = self.trim.take().map_or_else(|| self.plan_trim(history), |trim| *trim);
+    /// Holds its history to its quota, as far as the pins allow for now. Its fork, if any, has come to the cut `ahead`.
+    pub(crate) fn trim(&mut self, ahead: Option<Cut>, history: &mut History, events: &mut Vec<TenantEvent>) {
+        let Trim { cuts, mut pins } = self.trim.take().map_or_else(|| self.plan_trim(ahead, history), |trim| *trim);
         pins.retain(|&pin| {
             self.is_unarchived(pin, history.floor) && self.live(pin.query).is_some_and(|it| it.since <= pin.cut)
         });
@@ -72,37 +75,44 @@ impl Tenant {
         self.trim = (!pins.is_empty()).then(|| Trim { cuts, pins }.into());
     }
 
-    fn plan_trim(&self, history: &History) -> Trim {
-        let (cuts, waits) = (self.excess_history(history), self.waits(history.floor));
-        let pins = cuts.iter().flat_map(|&(id, cut)| self.pins_of(id, &waits).filter(move |pin| pin.cut < cut));
-        Trim { pins: pins.collect(), cuts }
+    fn plan_trim(&self, ahead: Option<Cut>, history: &History) -> Trim {
+        // Those that the floor has passed go first. Those of the last cut stay.
+        let own = [history.floor.min(self.cut.previous()), self.cut.previous()];
+        let mut cuts = self.excess_history(Cut(0)..=self.cut, &own, history);
+        if let Some(ahead) = ahead.filter(|&ahead| ahead > self.cut) {
+            cuts.append(&mut self.excess_history(self.cut.next()..=ahead, &[ahead.previous()], history));
+        }
+        let waits = self.waits(history.floor);
+        let is_due = |pin: &Pin, cut| pin.cut < cut && pin.cut <= self.cut;
+        let pins = cuts.iter().flat_map(|(&id, &cut)| self.pins_of(id, &waits).filter(move |pin| is_due(pin, cut)));
+        Trim { pins: pins.collect(), cuts: cuts.into_iter().collect() }
     }
 
-    /// Up to which cut each query is to lose its diffs, for the tenant's quota. Those that the floor has passed go first, and
-    /// then the oldest of the longest histories. Those of its own cut stay, and those that a fork has made ahead do not count.
-    fn excess_history(&self, history: &History) -> Vec<(QueryId, Cut)> {
-        let diffs = &history.diffs;
-        let size =
-            |id| if diffs.end(id) > Some(self.cut) { diffs.size_through(id, self.cut) } else { diffs.size_of(id) };
-        let mut sizes = Vec::from_iter(self.queries.keys().map(|&id| (size(id), id)));
+    /// Up to which cut each query is to lose its diffs, for those of some cuts to fit the tenant's quota. Up to each of the `limits`
+    /// in turn, the oldest of the longest histories go.
+    fn excess_history(&self, within: RangeInclusive<Cut>, limits: &[Cut], history: &History) -> BTreeMap<QueryId, Cut> {
+        let (diffs, (first, last)) = (&history.diffs, within.into_inner());
+        let size_through =
+            |id, cut| if diffs.end(id) > Some(cut) { diffs.size_through(id, cut) } else { diffs.size_of(id) };
+        let size = |id, from: Cut, through| size_through(id, through).saturating_sub(size_through(id, from.previous()));
+        let mut sizes = Vec::from_iter(self.queries.keys().map(|&id| (size(id, first, last), id)));
         let total = sizes.iter().map(|&(size, _)| size).sum::<usize>();
-        let mut excess = total.saturating_sub(self.quotas.history as usize);
+        let (mut excess, mut cuts) = (total.saturating_sub(self.quotas.history as usize), BTreeMap::new());
         if excess == 0 {
-            return Vec::new();
+            return cuts;
         }
         sizes.sort_unstable();
-        let mut cuts = BTreeMap::new();
-        for limit in [history.floor.min(self.cut.previous()), self.cut.previous()] {
+        for &limit in limits {
             for &(_, id) in sizes.iter().rev() {
-                let from = cuts.get(&id).map_or(Cut(0), |through: &Cut| through.next());
+                let from = cuts.get(&id).map_or(first, |through: &Cut| through.next());
                 let through = diffs.cut_at_size(id, from, excess).map_or(limit, |cut| cut.min(limit));
-                let freed = diffs.size_through(id, through).saturating_sub(diffs.size_through(id, from.previous()));
+                let freed = size(id, from, through);
                 if excess > 0 && freed > 0 {
                     cuts.insert(id, through);
                     excess = excess.saturating_sub(freed);
                 }
             }
         }
-        cuts.into_iter().collect()
+        cuts
     }
 }

@@ -213,7 +213,7 @@ impl Tenant {
             };
             assert_eq!(self.suspensions.marks_at(id, cut), Marks::All, "an answer is emptied within its gap");
             // No diff leads on from an answer that this process has never had, or from one that a fork has changed since.
-            let lost = history.diffs.end(id).max(Some(query.registered)).filter(|&lost| lost >= cut);
+            let lost = history.diffs.end(id).max(Some(query.registered.max(query.trimmed))).filter(|&lost| lost >= cut);
             if let Some(lost) = lost.filter(|&lost| lost > query.since) {
                 (query.since, query.trimmed) = (lost, lost);
             } else if lost.is_none() && !deletes.is_empty() {

@@ -166,6 +166,40 @@ fn a_public_view_is_held_by_its_readers_alone_and_a_late_one_finds_all_of_it() {
     assert_eq!(harness.counter(COPIES[0], "view_rows"), 5);
 }
 
+/// Bug 1335.
+#[test]
+fn a_first_query_finds_the_rows_of_a_tenant_that_was_dormant() {
+    let mut harness = Harness::new(20);
+    let many = |sign| Vec::from_iter((0..1000).map(|number| format!("{sign}bob:row{number}"))).join(" ");
+    harness
+        .write(LINKS, "+ann:a +ann:b +bob:a +cat:a")
+        .write(MORE_LINKS, "+ann:a +bob:a")
+        .write(TAGS, "+ann:t +bob:t")
+        .cut();
+    // Bob has too many rows for a while, and Cat is left with none.
+    harness
+        .write(LINKS, &many('+'))
+        .write(LINKS, "-ann:b -cat:a")
+        .cut()
+        .settle()
+        .write(LINKS, &many('-'))
+        .cut()
+        .settle();
+    assert_eq!(harness.counter(COPIES[0], "tenants"), 2);
+
+    harness.hold(TAGS).write(TAGS, "-ann:t -bob:t +ann:u +bob:u").cut();
+    let queries = ["ann", "bob"].map(|tenant| (tenant, harness.register(tenant, "(links(_, x) ; tags(_, x))")));
+    harness.cut().settle().release(TAGS);
+    for (tenant, query) in queries {
+        let watch = harness.watch(tenant, &[query], Start::Answer);
+        harness.expect(watch, &["accepted", "snapshot 6 +0:a +0:u"]);
+    }
+    // A row that came twice goes only with its second delete.
+    let watches = queries.map(|(tenant, query)| harness.watch(tenant, &[query], Start::After(Cut(6))));
+    harness.write(LINKS, "-ann:a -bob:a").cut().write(MORE_LINKS, "-ann:a -bob:a").cut();
+    watches.into_iter().for_each(|watch| harness.expect(watch, &["accepted", "diff 8 -0:a"]));
+}
+
 #[test]
 fn the_operator_sees_every_row_of_the_views_that_it_asks_for() {
     let mut harness = Harness::new(8);

@@ -83,6 +83,47 @@ fn the_diffs_that_a_fork_has_made_ahead_cost_no_cursor() {
     harness.expect(behind, &["accepted", "diff 3 +0:t"]);
 }
 
+/// Bug 1311.
+#[test]
+fn a_fork_goes_on_beyond_the_quota_of_history_and_its_oldest_diffs_are_merged() {
+    let mut harness = Harness::with_quotas(11, Quotas { history: 2000, ..Quotas::default() });
+    let [free, held] = ["links(_, x)", "tags(_, x)"].map(|body| harness.register("ann", body));
+    harness.cut().settle().hold(TAGS);
+    let [ahead, both] = [&[free][..], &[free, held]].map(|it| harness.watch("ann", it, Start::After(Cut(2))));
+    harness.write(TAGS, "+ann:t").write(LINKS, "+ann:a").cut().expect(ahead, &["accepted", "diff 3 +0:a"]);
+    let long = "x".repeat(1500);
+    for (cut, sign) in (4..14).zip(["+", "-"].iter().cycle()) {
+        harness
+            .write(LINKS, &format!("{sign}ann:{long}"))
+            .cut()
+            .expect(ahead, &[&format!("diff {cut} {sign}0:{long}")]);
+    }
+    assert!(harness.counter(COPIES[0], "history_bytes") < 4000);
+    let late = harness.watch("ann", &[free], Start::After(Cut(2)));
+    harness.settle().cut().expect(late, &["accepted", "merged 14 +0:a"]);
+
+    // It has no event with only some of its rows, and its cursor leads on.
+    harness.release(TAGS).expect(both, &["accepted", "Gone"]);
+    let [both, held] = [&[free, held][..], &[held]].map(|it| harness.watch("ann", it, Start::After(Cut(2))));
+    harness.settle().cut().expect(both, &["accepted", "merged 14 +0:a +1:t"]);
+    harness.expect(held, &["accepted", "diff 3 +0:t"]);
+    harness.write(LINKS, "+ann:b").cut().expect(ahead, &["diff 16 +0:b"]);
+}
+
+/// Bug 1311.
+#[test]
+fn a_read_that_a_trim_has_overtaken_has_the_rows_of_its_cut() {
+    let mut harness = Harness::with_quotas(12, Quotas { history: 100, ..Quotas::default() });
+    let [free, held] = ["links(_, x)", "tags(_, x)"].map(|body| harness.register("ann", body));
+    harness.cut().settle().hold(TAGS).watch("ann", &[free], Start::After(Cut(2)));
+    let wanted = harness.write(LINKS, "+ann:a").cut().subscription("ann", &[free, held], Start::Answer);
+    let answer = harness.subscribe(COPIES[0], Subscription { not_before: Cut(3), ..wanted });
+    for row in ["b", "c", "d"] {
+        harness.write(LINKS, &format!("+ann:{}", row.repeat(200))).cut().settle();
+    }
+    harness.release_one(TAGS).expect(answer, &["accepted", "snapshot 3 +0:a"]);
+}
+
 #[test]
 fn a_storm_forks_only_the_smaller_tenants_and_a_longer_lag_all() {
     let mut harness = Harness::new(6);

@@ -6,8 +6,9 @@ use cutwater_protocol::{
     Cut, QueryId,
     watch::{Start, Subscription, WatchId},
 };
+use cutwater_runtime::NodeId;
 use cutwater_runtime::simulated::Latencies;
-use cutwater_topology::Publisher;
+use cutwater_topology::{Publisher, Quotas};
 use fastrand::Rng;
 
 use crate::harness::*;
@@ -57,6 +58,8 @@ struct Run {
     gaps: Vec<BTreeSet<Publisher>>,
     /// Whether streams have gaps, and the floor rises.
     has_gaps: bool,
+    /// Whether the quota `history` has room for only a few diffs.
+    is_trimming: bool,
     floor: Cut,
     queries: Vec<Query>,
     watches: Vec<Watch>,
@@ -87,6 +90,15 @@ impl Run {
         self.rows.push(after);
         self.gaps.push(gaps);
         self.harness.cut();
+    }
+
+    /// Takes so many cuts that change nothing. A watch whose answers are recomputed is looked at again with each.
+    fn idle(&mut self, cuts: usize) {
+        for _ in 0..cuts {
+            self.rows.push(self.rows.last().unwrap().clone());
+            self.gaps.push(self.gaps.last().unwrap().clone());
+            self.harness.cut().settle();
+        }
     }
 
     /// Whether any of these queries has no answer at a cut.
@@ -177,18 +189,38 @@ impl Run {
             + &words.chain(before.difference(&after).map(|row| format!(" -{row}"))).collect::<String>()
     }
 
+    /// Goes on from where the diffs of a watch were trimmed, as a gateway would.
+    fn resume(&mut self, watch: &Watch, place: Option<Cut>) {
+        let (ids, start) =
+            (Vec::from_iter(watch.queries.iter().map(|it| it.id)), place.map_or(watch.start, Start::After));
+        let wanted = self.harness.subscription(watch.queries[0].tenant, &ids, start);
+        let id = self.harness.subscribe(NodeId(watch.evaluator), Subscription { progress: LAG, ..wanted });
+        self.idle(3);
+        self.check(&Watch { id, queries: watch.queries.clone(), start, ..*watch });
+    }
+
     fn check(&mut self, watch: &Watch) {
         let mut place = if let Start::After(cut) = watch.start { Some(cut) } else { None };
         let lines = self.harness.lines(watch.id);
         for line in lines.iter().filter(|line| *line != "accepted" && !line.starts_with("Deleted")) {
-            if line == "Gone" && place.is_some_and(|place| place < self.floor) {
+            if (line == "Gone" || line == "Trimmed" && self.is_trimming)
+                && place.is_some_and(|place| place < self.floor)
+            {
                 return;
+            }
+            if self.is_trimming && ["Gone", "Stalled"].contains(&&**line) && lines[0] == "accepted" {
+                return self.resume(watch, place);
             }
             let (kind, cut) = line.split_once(' ').unwrap_or_else(|| panic!("{line}"));
             let cut = Cut(cut.split(' ').next().unwrap().parse().unwrap());
             let before = place.map(|place| self.answers(watch, place)).unwrap_or_default();
             assert_eq!(*line, self.line(watch, kind, &before, cut));
             assert!(place < Some(cut) && (kind == "snapshot") == place.is_none(), "{lines:?}");
+            let resumes = place.is_some_and(|place| watch.start == Start::After(place));
+            if self.is_trimming && resumes && kind == "merged" && !self.is_in_gap(&watch.queries, cut) {
+                place = Some(cut);
+                continue;
+            }
             let is_in_gap = |&cut: &Cut| self.is_in_gap(&watch.queries, cut);
             let mut skipped = Vec::from_iter(place.into_iter().flat_map(|place| place.0..cut.0).map(Cut));
             let merged = std::iter::from_fn(|| skipped.pop_if(|cut| is_in_gap(cut))).count();
@@ -217,17 +249,36 @@ fn the_same_holds_of_forks_while_views_have_gaps_and_the_floor_rises() {
     assert!(check_runs((200..230).map(any_harness), Some(LAG), true) > 100);
 }
 
+/// Bug 1311.
+#[test]
+fn the_same_holds_while_the_diffs_of_forks_are_trimmed() {
+    for has_gaps in [false, true] {
+        let harnesses =
+            (300..330).map(|seed| (seed, Harness::with_quotas(seed, Quotas { history: 200, ..Quotas::default() })));
+        assert!(check_all(harnesses, Some(LAG), has_gaps, true) > 100);
+    }
+}
+
 fn any_harness(seed: u64) -> (u64, Harness) {
     (seed, if seed.is_multiple_of(3) { Harness::with_large_cuts(seed) } else { Harness::new(seed) })
 }
 
 /// With a `pause`, so much time passes after every sixth cut or so. Returns how many forks the evaluators know of in the end.
 fn check_runs(harnesses: impl Iterator<Item = (u64, Harness)>, pause: Option<Duration>, has_gaps: bool) -> u64 {
+    check_all(harnesses, pause, has_gaps, false)
+}
+
+fn check_all(
+    harnesses: impl Iterator<Item = (u64, Harness)>,
+    pause: Option<Duration>,
+    has_gaps: bool,
+    is_trimming: bool,
+) -> u64 {
     let mut forks = 0;
     for (seed, harness) in harnesses {
         let (rng, rows, gaps) = (Rng::with_seed(seed), vec![Rows::new(); 2], vec![BTreeSet::new(); 2]);
         let (queries, watches) = Default::default();
-        let mut run = Run { harness, rng, rows, gaps, has_gaps, floor: Cut(0), queries, watches };
+        let mut run = Run { harness, rng, rows, gaps, has_gaps, is_trimming, floor: Cut(0), queries, watches };
         run.harness.world.set_latencies(if seed % 2 == 0 { Latencies::CALM } else { Latencies::ROUGH });
         for _ in 0..300 {
             run.act();
@@ -242,6 +293,7 @@ fn check_runs(harnesses: impl Iterator<Item = (u64, Harness)>, pause: Option<Dur
         }
         STREAMS.into_iter().for_each(|stream| _ = run.harness.release(stream));
         run.harness.world.run_for(Duration::from_secs(30));
+        run.idle(if is_trimming { 10 } else { 0 });
         std::mem::take(&mut run.watches).iter().for_each(|watch| run.check(watch));
         assert_eq!(run.harness.world.fatal_errors(), []);
         assert_eq!(COPIES.map(|copy| run.harness.counter(copy, "forked_tenants")), [0, 0]);
