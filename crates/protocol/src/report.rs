@@ -206,6 +206,9 @@ pub struct SourceReport {
     pub transaction_bytes: u64,
     /// Some of the producers that hold it out of the cuts, with a `continued` write.
     pub holders: Vec<String>,
+    /// That of its last entry's term.
+    #[serde(default)]
+    pub generation: u64,
 }
 
 /// How far a node has come.
@@ -236,6 +239,9 @@ pub struct HostStatus {
     pub processes: Option<usize>,
     /// How many files each may open, by the last that was heard of it.
     pub open_files: Option<u64>,
+    /// Whether it had `--no-logs` then.
+    #[serde(default)]
+    pub takes_no_logs: bool,
     /// Whether it knows of a history that the cluster has lost. The catalog may then not list it.
     pub has_lost_history: bool,
 }

@@ -212,10 +212,11 @@ impl Join<'_, '_> {
             Op::ChoosePlan(_) | Op::Jump(_) | Op::ScanIfFewer { .. } | Op::Endpoint { .. } => true,
             _ => false,
         };
-        let (register, claimed) = (self.code.tenant_registers[at], self.code.claim_registers.get(&at));
+        let register = self.code.tenant_registers[at].filter(|&it| Some(it) != self.scratch.sieves.unbound);
+        let claimed = self.code.claim_registers.get(&at);
         let claimed_registers = claimed.iter().flat_map(|(_, columns)| columns.values()).map(|it| &it.start);
-        // A later step will know.
-        if register.iter().chain(claimed_registers).any(binds) {
+        // A later step will know. A sieve runs one side's steps without the other's values.
+        if register.iter().chain(claimed_registers).any(binds) || claimed.is_some() && self.scratch.sieves.is_sifting {
             return Ok(());
         }
         let (frame, sampler) = (&mut self.scratch.frame, &mut self.context.sampler);

@@ -16,6 +16,7 @@ mod joins;
 mod long_texts;
 mod memory;
 mod naive;
+mod pairs;
 mod parallel;
 mod plans;
 mod profiles;
