@@ -183,6 +183,9 @@ pub struct Cuts {
     /// The `time` that goes with each of `heard`, unless that is from before format 13, and so is one itself.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub heard_time: BTreeMap<usize, u64>,
+    /// Only in a backup: a branch of the cluster that its restore replaces, if that is in another epoch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaces: Option<BranchId>,
     /// Whether its epoch has begun in format 13 or later.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub epoch_in_13: bool,
@@ -358,10 +361,15 @@ impl Cuts {
                 lineage: self.lineage.clone(),
                 last_earlier: self.last_earlier,
                 last_before_11: self.last_before_11(),
-                last_before_13: self.last_before(self.first_in_13),
+                last_before_13: self.last_before_13(),
             })
         };
         self.epoch.map_or(Reply::Unknown, tip)
+    }
+
+    /// The last cut that a format before 13 has taken, if any.
+    pub fn last_before_13(&self) -> Option<Cut> {
+        self.last_before(self.first_in_13)
     }
 
     fn last_before_11(&self) -> Option<Cut> {
