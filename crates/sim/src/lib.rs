@@ -31,11 +31,15 @@ mod forks;
 mod founding;
 #[cfg(test)]
 mod freshness;
+#[cfg(test)]
+mod giving_way;
 mod history;
 mod host_machine;
 mod hosts;
 mod images;
 mod impostors;
+#[cfg(test)]
+mod log_hosts;
 mod log_moves;
 #[cfg(test)]
 mod lost_in_a_move;

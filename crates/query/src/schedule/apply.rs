@@ -42,6 +42,7 @@ impl Tenants {
             Ingested::ViewOpened { view, is_public } => self.backlog.add_view(view, is_public),
             Ingested::View(view, cut, update) => self.ingest_view(view, cut, update),
             Ingested::Gap { view, cut, marks } => self.mark_view(view, cut, &marks),
+            Ingested::PassedGaps(view, gaps) => _ = self.backlog.passed_gaps.insert(view, gaps),
             Ingested::ViewEnded(view) => self.end_view(view),
         }
     }
@@ -233,13 +234,7 @@ impl Tenants {
             return;
         }
         self.backlog.sealed = seal;
-        let mut due = Vec::new();
-        for (&tenant, Tenant { queries, .. }) in &self.tenants {
-            for (&query, state) in queries {
-                let acks = state.unsaved().filter(|&acked| acked < seal);
-                due.extend(acks.map(|cut| Pin { cut, tenant, kind: PinKind::Ack, query }));
-            }
-        }
+        let due = self.tenants.values().flat_map(|tenant| tenant.acks_before(seal)).collect();
         self.events.push(TenantEvent::PinsDue(due));
     }
 
