@@ -92,6 +92,10 @@ mod tests {
                 ));
             }
         }
+        // A gateway that has no more queues ends it, once the others' reports are old.
+        let (first, waited) = (layout.gateways()[0], gateways[0].1);
+        let calm = Report { cpu_wait: CpuWait { time: ms(9000 + waited * 2), count: 1 }, ..Report::default() };
+        assert!(!crowding.on_report(Instant::START + INTERVAL * 2 + FRESH, &layout, first, &calm));
         renews
     }
 

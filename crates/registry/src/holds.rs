@@ -315,8 +315,17 @@ mod tests {
     #[test]
     fn a_released_diff_may_begin_wherever_its_reader_has_had_only_progress() {
         let holds = &mut held(&[(18, 19, 20), (9, 9, 10)]);
-        assert_eq!(release(holds, None, 20), [range(18, 20), range(19, 20)]);
-        assert_eq!(holds.first_held(), Some((EPOCH, range(9, 10))));
+        for after in [None, None, Some(19)] {
+            assert_eq!(release(holds, after, 20), [range(18, 20), range(19, 20)]);
+            assert_eq!(holds.first_held(), Some((EPOCH, range(9, 10))));
+        }
+    }
+
+    #[test]
+    fn the_release_of_one_diff_frees_no_sum_that_another_reader_is_held_at() {
+        let holds = &mut held(&[(5, 5, 10), (2, 19, 20)]);
+        assert!(!release(holds, None, 20).contains(&range(5, 10)));
+        assert_eq!(holds.first_held(), Some((EPOCH, range(5, 10))));
     }
 
     #[test]
