@@ -32,7 +32,12 @@ def test_a_pruned_time_is_not_called_damage(cluster, s3, is_named):
     restore = subprocess.Popen(
         [*words, *["--at", time] * is_named], env=s3.environment, stderr=subprocess.PIPE, text=True
     )
-    eventually(lambda: fetched and "has nothing before" in archive.try_restore("--at", time).stderr)
+    eventually(lambda: fetched)
+    # Backups go before records, so only the pruning of a later one shows that those are gone.
+    first = archive.catch_up()
+    eventually(lambda: "has nothing before" in archive.try_restore("--at", first).stderr)
+    later = archive.catch_up()
+    eventually(lambda: "has nothing before" in archive.try_restore("--at", later).stderr)
     restore.send_signal(signal.SIGCONT)
     said = restore.communicate()[1]
     assert "good time" not in said, said
