@@ -325,6 +325,11 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [A linear roll call](a-linear-roll-call.md)
 - [Coming back to the logs](coming-back-to-the-logs.md)
 - [Outlasting a loss of power](outlasting-a-loss-of-power.md)
+- [Joins on computed values](joins-on-computed-values.md)
+- [Whose are the rows that tenants share](shared-rows.md)
+- [Hosts for log servers](hosts-for-log-servers.md)
+- [Cursors name their cluster's predecessors](cursors-name-their-predecessors.md)
+- [The dearest inputs of each route](dearest-inputs.md)
 
 ## Bugs
 

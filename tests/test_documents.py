@@ -148,10 +148,18 @@ def test_each_alert_names_the_runbook_that_the_guide_links_it_to():
     assert named == {alert: [runbook] for alert, runbook in linked}
 
 
-def test_each_known_issue_of_a_test_is_listed():
-    listed = re.findall(r"^\| ([\d, ]+) \|", (ROOT / "docs/known-issues.md").read_text(), re.MULTILINE)
-    tests = "".join(file.read_text() for file in (ROOT / "tests").rglob("test_*.py"))
-    assert set(re.findall(r"mark\.known_issue\(\s*(\d+)", tests)) <= set(", ".join(listed).split(", "))
+def test_the_known_issues_agree_with_the_tests_and_the_readme():
+    def numbers(text):
+        cells = re.findall(r"^\|([^|]*)\|(?! effect)(?!-)", text, re.MULTILINE)
+        return {number.strip() for cell in cells for number in cell.split(",")}
+
+    page = (ROOT / "docs/known-issues.md").read_text()
+    python = "".join(file.read_text() for file in (ROOT / "tests").rglob("test_*.py"))
+    rust = "".join(file.read_text() for file in (ROOT / "crates").rglob("*.rs"))
+    marked = re.findall(r"mark\.known_issue\(\s*(\d+)", python) + re.findall(r'panic\(expected = "bug (\d+)', rust)
+    assert set(marked) == numbers(page.split("## Without a test")[0])
+    summary = (ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+    assert set(re.findall(r"(?<=[( ])\d+(?=[,)])", summary)) == numbers(page)
 
 
 def test_the_demo_s_three_things_work_and_it_leaves_nothing_behind(demo):

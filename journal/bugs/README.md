@@ -329,9 +329,9 @@ Each entry says how the bug showed, who found it, what caused it, how it was fix
 - [Bug 347: a host was stoppable though the others were cut apart](bug-347-a-host-was-stoppable-though-the-others-were-cut-apart.md)
 - [Bug 348: one expired certificate ended clients for good](bug-348-one-expired-certificate.md)
 - [Bug 349: `revoke` spares a token whose issuer's clock is ahead](bug-349-a-token-from-a-clock-that-is-ahead.md)
-- [Bug 350: the first k of a group that a constant names are quadratic in a query](bug-350-a-rank-in-a-constant-group.md)
+- [Bug 350: the first k of a group that a constant names were quadratic in a query](bug-350-a-rank-in-a-constant-group.md)
 - [Bug 351: a limit on a count plus a constant is quadratic](bug-351-a-rank-plus-a-constant.md)
-- [Bug 352: an interval with a computed bound is scanned](bug-352-an-interval-with-a-computed-bound.md)
+- [Bug 352: an interval with a computed bound was scanned](bug-352-an-interval-with-a-computed-bound.md)
 - [Bug 353: `unchanged_since` was ignored beside `Last-Event-ID`](bug-353-unchanged-since-beside-last-event-id.md)
 - [Bug 354: a replaced host without nodes could not join the cluster that waited for it](bug-354-a-replaced-host-without-nodes.md)
 - [Bug 355: one restart during a move waited for the dead host](bug-355-a-restart-during-a-move.md)
@@ -546,9 +546,14 @@ Each entry says how the bug showed, who found it, what caused it, how it was fix
 - [Bug 1043: slow reads filled the disk](bug-1043-slow-reads-filled-the-disk.md)
 - [Bug 1044: preparing a query was not metered](bug-1044-preparing-a-query-was-not-metered.md)
 - [Bug 1045: an audit held its whole input](bug-1045-an-audit-held-its-whole-input.md)
+- [Bug 1046: two readers of large snapshots evicted each other for ever](bug-1046-large-snapshots-evicted-each-other.md)
+- [Bug 1047: deadlines belonged to nobody](bug-1047-deadlines-belonged-to-nobody.md)
+- [Bug 1048: `status` kept the first cause of a tenant's wait](bug-1048-status-kept-the-first-cause.md)
 - [Bug 1049: a document was parsed again for each row that joined it](bug-1049-a-document-was-parsed-for-each-row.md)
 - [Bug 1050: an array's elements were paired with every row of the tenant](bug-1050-elements-were-paired-with-every-row.md)
+- [Bug 1051: `changes` stopped at a query's overflow, and followed a runaway without a limit](bug-1051-changes-stopped-at-a-querys-failure.md)
 - [Bug 1052: a read with a long key escaped its work](bug-1052-a-read-escaped-its-work.md)
+- [Bug 1053: a slow tenant held the floor for twice `tenant_lag`](bug-1053-a-slow-tenant-held-the-floor-twice.md)
 - [Bug 1054: the rows of a removed relation counted against `facts` for ever](bug-1054-dropped-rows-count-against-facts.md)
 - [Bug 1055: log servers ran out of open files](bug-1055-log-servers-ran-out-of-open-files.md)
 - [Bug 1056: a hundred views of sixty sources never served](bug-1056-a-hundred-views-of-sixty-sources-never-served.md)
@@ -556,7 +561,14 @@ Each entry says how the bug showed, who found it, what caused it, how it was fix
 - [Bug 1058: a cold start took no cut while producers wrote](bug-1058-a-cold-start-took-no-cut-while-producers-wrote.md)
 - [Bug 1059: a restart was quadratic in the sources](bug-1059-a-restart-was-quadratic-in-the-sources.md)
 - [Bug 1060: a new log stalled all diffs of its servers](bug-1060-a-new-log-stalled-all-diffs-of-its-servers.md)
+- [Bug 1061: a note named the mate that died (open on three hosts)](bug-1061-a-note-named-the-mate-that-died.md)
+- [Bug 1062: the end of any move of logs voided a note](bug-1062-any-move-voided-a-note.md)
+- [Bug 1063: a start that was cut short lost its note](bug-1063-a-start-outdated-its-note.md)
 - [Bug 1064: a log server kept a mark of damage from before it had logs](bug-1064-stale-mark-of-damage.md)
+- [Bug 1065: a new set of log servers never left a dead host](bug-1065-a-new-set-never-left-a-dead-host.md)
+- [Bug 1066: a host with `--no-logs` held up a drain, and a retired one a scaling](bug-1066-a-host-without-logs-held-up-a-drain.md)
+- [Bug 1067: a hung log server waited for its own host](bug-1067-a-hung-log-server-waited-for-its-own-host.md)
+- [Bug 1068: logs could not move after a `recover`](bug-1068-logs-could-not-move-after-a-recover.md)
 - [Bug 1069: a slow link passed for damage](bug-1069-a-slow-link-passed-for-damage.md)
 - [Bug 1070: a restore from afar lost every race for the next record](bug-1070-a-far-restore-lost-every-race.md)
 - [Bug 1071: a folder's marker passed for a record](bug-1071-a-folder-marker-passed-for-a-record.md)
@@ -574,12 +586,15 @@ Each entry says how the bug showed, who found it, what caused it, how it was fix
 - [Bug 1083: paging stopped at a row of over 196 kB](bug-1083-paging-stops-at-a-long-row.md)
 - [Bug 1084: a sink exited at a row that its receiver would take](bug-1084-a-row-that-the-receiver-would-take.md)
 - [Bug 1085: a `409` without a cursor ended a sink at once](bug-1085-a-409-without-a-cursor.md)
+- [Bug 1086: a late check cancelled a healthy upload](bug-1086-a-late-check-cancelled-a-healthy-upload.md)
 - [Bug 1087: with a shared `tls.Config`, Go's client got nothing through a proxy with HTTP/2](bug-1087-go-shared-tls-config.md)
 - [Bug 1088: behind the manual's load balancer, a long preview always got `504`](bug-1088-load-balancer-cuts-off-a-preview.md)
 - [Bug 1089: on examples/aws, `why --absent` cut off the real cause](bug-1089-the-real-cause-was-cut-off.md)
+- [Bug 1090: smaller faults of the console](bug-1090-smaller-faults-of-the-console.md)
 - [Bug 1091: a tenant's ninth stream had a small window for good](bug-1091-the-ninth-stream-had-a-small-window.md)
 - [Bug 1092: each copy kept every program's plan](bug-1092-each-copy-kept-every-plan.md)
 - [Bug 1093: a standby that followed the Go README repeated a diff](bug-1093-go-recipe-repeats-a-diff.md)
+- [Bug 1094: the manual contradicted itself](bug-1094-the-manual-contradicted-itself.md)
 - [Bug 1100: two saved answers at one cut stopped a reader for good](bug-1100-two-saved-answers-at-one-cut.md)
 - [Bug 1101: the late release of a merged diff ended a replay](bug-1101-a-late-release-ended-a-replay.md)
 - [Bug 1102: the release of a merged diff freed larger diffs](bug-1102-a-release-freed-larger-diffs.md)
@@ -644,19 +659,45 @@ Each entry says how the bug showed, who found it, what caused it, how it was fix
 - [Bug 1201: each `clear` read a few large rows](bug-1201-each-clear-read-a-few-large-rows.md)
 - [Bug 1202: a verdict voided the cuts after a late start](bug-1202-a-verdict-voided-the-cuts-after-a-late-start.md)
 - [Bug 1203: a public view grew where a fork had no lead](bug-1203-a-public-view-grew-where-a-fork-had-no-lead.md)
-- [Bug 1204: a late start loses a partial cursor](bug-1204-a-late-start-loses-a-partial-cursor.md)
+- [Bug 1204: a late start lost a partial cursor](bug-1204-a-late-start-loses-a-partial-cursor.md)
 - [Bug 1210: TypeScript's fence published half a transaction](bug-1210-a-fence-published-half-a-transaction.md)
-- [Bug 1215: a leader's send buffer doubles beyond a small limit of memory](bug-1215-a-send-buffer-doubles.md)
-- [Bug 1230: questions that run side by side abort an examiner (open)](bug-1230-questions-side-by-side-abort-an-examiner.md)
+- [Bug 1215: reads piled a slow replica's backlog up in its leader's memory](bug-1215-a-send-buffer-doubles.md)
+- [Bug 1230: questions that ran side by side aborted an examiner](bug-1230-questions-side-by-side-abort-an-examiner.md)
 - [Bug 1231: the cursor of a replaced notice released everything before it](bug-1231-the-cursor-of-a-replaced-notice-released-everything.md)
 - [Bug 1232: a partial replay took another reader's merged diff](bug-1232-a-partial-replay-took-another-readers-merged-diff.md)
 - [Bug 1255: an image was renewed only after it had been lost](bug-1255-an-image-was-renewed-after-it-was-lost.md)
 - [Bug 1260: a reader asked for a forgotten query for good](bug-1260-a-reader-asked-for-a-forgotten-query-for-good.md)
 - [Bug 1270: a test read the diff that it waited to lose](bug-1270-a-test-read-the-diff-that-it-waited-to-lose.md)
-- [Bug 1273: the cut log is blamed for a moment (open)](bug-1273-the-cut-log-is-blamed-for-a-moment.md)
-- [Bug 1274: streams that wait their turn begin again (open)](bug-1274-streams-that-wait-their-turn-begin-again.md)
+- [Bug 1271: a release took the pin of the diff before](bug-1271-a-release-took-the-pin-of-the-one-before.md)
+- [Bug 1273: the cut log is blamed for a moment](bug-1273-the-cut-log-is-blamed-for-a-moment.md)
+- [Bug 1274: streams that waited their turn began again](bug-1274-streams-that-wait-their-turn-begin-again.md)
 - [Bug 1290: a snapshot skipped states of a source that is `alone`](bug-1290-a-snapshot-skipped-states-of-an-alone-source.md)
 - [Bug 1291: a source went on by the word of a server that did not know a host](bug-1291-a-host-that-one-folder-lacks.md)
 - [Bug 1300: two arrays of a document were multiplied](bug-1300-two-arrays-of-a-document-were-multiplied.md)
 - [Bug 1301: a common document let one tenant fail a program for all](bug-1301-a-common-document-let-a-tenant-fail-a-program.md)
 - [Bug 1302: a rule with a document paid for a public index](bug-1302-a-rule-with-a-document-paid-for-a-public-index.md)
+- [Bug 1310: the order of a set's branches fell after a move](bug-1310-the-order-of-branches-fell.md)
+- [Bug 1311: a fork stopped at twice the quota `history`](bug-1311-a-fork-stopped-at-twice-the-history.md)
+- [Bug 1330: a long text in many rows killed a shard](bug-1330-a-long-text-in-many-rows-killed-a-shard.md)
+- [Bug 1331: a malformed write killed its gateway](bug-1331-a-malformed-write-killed-its-gateway.md)
+- [Bug 1332: a write that could never fit was told to try again](bug-1332-a-write-that-could-never-fit-was-told-to-retry.md)
+- [Bug 1333: batches with `meta` killed their gateway](bug-1333-batches-with-meta-killed-their-gateway.md)
+- [Bug 1335: each name in a view was a whole tenant](bug-1335-each-name-was-a-whole-tenant.md)
+- [Bug 1337: backups side by side killed a source's leader](bug-1337-backups-side-by-side-killed-a-leader.md)
+- [Bug 1350: a replaced cluster's sink took its target back](bug-1350-a-replaced-clusters-sink-took-its-target-back.md)
+- [Bug 1351: the Go client leaked sockets at a paused gateway](bug-1351-go-leaked-sockets-at-a-paused-gateway.md)
+- [Bug 1352: a slow restore never ended beside a busy archiver](bug-1352-a-slow-restore-never-ended-beside-a-busy-archiver.md)
+- [Bug 1353: `recover` refused the network in force](bug-1353-recover-refused-the-network-in-force.md)
+- [Bug 1354: a command read its secret only once](bug-1354-the-secret-was-read-only-once.md)
+- [Bug 1355: a pruned time was called damage](bug-1355-a-pruned-time-was-called-damage.md)
+- [Bug 1370: a reboot beside a dead host stops a log (open)](bug-1370-a-reboot-beside-a-dead-host.md)
+- [Bug 1371: a leader that nobody could dial went on leading](bug-1371-a-leader-that-nobody-could-dial.md)
+- [Bug 1372: a tenant kept up to twice its quota after a restart](bug-1372-twice-the-quota-after-a-restart.md)
+- [Bug 1373: a Kafka feed waits for a header that is gone](bug-1373-a-kafka-feed-waits-for-a-header-that-is-gone.md)
+- [Bug 1410: beside a third view, a query pairs each document with each row](bug-1410-documents-are-paired-beside-a-third-view.md)
+- [Bug 1420: `why --absent` said that a deleted fact had never been there](bug-1420-an-absence-hid-its-deletion.md)
+- [Bug 1421: an order that lapsed ended a held reader with `410`](bug-1421-a-lapsed-order-ended-a-held-reader.md)
+- [Bug 1430: a replaced cluster's feed keeps the slot](bug-1430-a-replaced-clusters-feed-keeps-the-slot.md)
+- [Bug 1431: a backup paused for each idle source](bug-1431-a-backup-paused-for-each-idle-source.md)
+- [Bug 1432: a diff counted as held after a restore](bug-1432-a-diff-counted-as-held-after-a-restore.md)
+- [Bug 1433: two clusters take one target from each other](bug-1433-two-clusters-take-one-target-from-each-other.md)
