@@ -19,6 +19,6 @@ as for lack of memory, before any such row is sent. A quarter of a `ulimit` appl
 Its sibling: for an output that is not stored, blame went by a sample of rows, and so fell on a tenant with many short ones. Long texts now count exactly there too.
 
 **The cost.** A program that has never had a text of over 256 bytes does nothing more. Any other looks at the length of each text in each changed row of its outputs, which was not timed.
-A tenant that is beyond the limit at the upgrade is set aside at the program's next change, though its evaluators may have had the memory. Evaluators need about as much memory as the limit, and it does not bound the sum over tenants: see [1040](bug-1040-a-storm-killed-a-shard-for-good.md).
+A tenant that is beyond the limit at the upgrade is set aside at the program's next change, though its evaluators may have had the memory. For a cut with 265 MB of such texts an evaluator took up to 650 MiB. The limit does not bound the sum over tenants: see [1040](bug-1040-a-storm-killed-a-shard-for-good.md).
 
 **The tests.** `tests/system/memory/test_a_tenants_long_text_in_many_rows_kills_no_evaluator.py`, and `crates/engine/tests/delta/long_texts.rs`, with a planted bug.

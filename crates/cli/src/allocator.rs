@@ -30,6 +30,8 @@ use mimalloc::{
     sys::{mi_any_heap_contains, mi_option_arena_max_object_size, mi_option_arena_reserve},
 };
 
+use crate::memory::ulimit;
+
 /// A process that has this in its environment is compact.
 const COMPACT: &CStr = c"CUTWATER_COMPACT_HEAP";
 /// A larger block has mimalloc's pages to itself, and so wastes none.
@@ -46,6 +48,7 @@ const MIN_ULIMIT_FOR_ARENAS: u64 = 256 << 20;
 /// Blocks up to this size may come from the C library. The first allocation decides, so nothing here may allocate.
 static SYSTEM_BYTES: LazyLock<usize> = LazyLock::new(|| {
     IS_MAIN_THREAD.set(true);
+    ulimit().into_iter().for_each(Allocator::reserve_sparingly);
     // SAFETY: The name ends in a zero, and nothing in this program changes the environment.
     if unsafe { libc::getenv(COMPACT.as_ptr()) }.is_null() {
         USES_MIMALLOC.store(true, Relaxed);
@@ -79,8 +82,8 @@ impl Allocator {
         command.env(OsStr::from_bytes(COMPACT.to_bytes()), "1");
     }
 
-    /// Has this process map little more than it uses. An arena is a GiB otherwise, and is never unmapped.
-    pub(crate) fn reserve_sparingly(ulimit: u64) {
+    /// Has this process map little more than it uses. An arena is a GiB otherwise, and is never unmapped, so this precedes the first block.
+    fn reserve_sparingly(ulimit: u64) {
         let arena_kib = if ulimit < MIN_ULIMIT_FOR_ARENAS { 0 } else { SPARING_ARENA_KIB };
         mimalloc::option_set(mi_option_arena_reserve, arena_kib);
         mimalloc::option_set(mi_option_arena_max_object_size, SPARING_BLOCK_KIB);

@@ -185,7 +185,6 @@ impl RunNode {
     fn start(&self, node_config: NodeConfig) -> Result<(Process, Following)> {
         let NodeConfig { secrets, settings, catalog, successions, .. } = node_config;
         if let Some(bytes) = ulimit() {
-            Allocator::reserve_sparingly(bytes);
             cutwater_store::set_ulimit(bytes);
         }
         let data = DataDir(self.data.clone());

@@ -76,6 +76,19 @@ def test_a_tenants_long_text_in_many_rows_kills_no_evaluator(case):
         assert "a node has ended" not in cluster.log()
 
 
+@pytest.mark.slow
+@pytest.mark.bug(1440)
+def test_an_evaluator_has_room_for_the_most_that_a_tenant_may_have():
+    """The limit is 512 MiB, and no compression helps. The evaluators need over half of what the `ulimit` allows."""
+    with cluster_with("0", 2 << 20) as cluster:
+        cluster.register("big", "q", QUERY)
+        cluster.write("s", insert=members("big", 530))
+        text = {"doc": [["big", 1, os.urandom(500_000).hex()]]}
+        assert count(cluster, "big", cluster.write("s", insert=text)) == 530
+        assert count(cluster, "big", cluster.write("s", delete=text)) == 0
+        assert "a node has ended" not in cluster.log()
+
+
 @pytest.mark.bug(1330)
 @pytest.mark.skipif(not EARLIER, reason="EARLIER_BINARY is not set")
 def test_the_cuts_that_were_served_without_that_limit_keep_their_diffs():
