@@ -9,9 +9,9 @@ import os
 import signal
 
 import pytest
-from harness import BINARY, Cluster, events, eventually
+from harness import BINARY, Cluster, events, eventually, wait_for
 from harness.faults import limit
-from harness.steps import read, status
+from harness.steps import is_served, read, status
 
 EARLIER = os.environ.get("EARLIER_BINARY", "")
 SCHEMA = ".decl doc(t: symbol, g: number, text: symbol) .decl member(t: symbol, g: number, vm: number)"
@@ -76,6 +76,19 @@ def test_a_tenants_long_text_in_many_rows_kills_no_evaluator(case):
         assert "a node has ended" not in cluster.log()
 
 
+@pytest.mark.slow
+@pytest.mark.bug(1440)
+def test_an_evaluator_has_room_for_the_most_that_a_tenant_may_have():
+    """The limit is 512 MiB, and no compression helps. The evaluators need over half of what the `ulimit` allows."""
+    with cluster_with("0", 2 << 20) as cluster:
+        cluster.register("big", "q", QUERY)
+        cluster.write("s", insert=members("big", 530))
+        text = {"doc": [["big", 1, os.urandom(500_000).hex()]]}
+        assert count(cluster, "big", cluster.write("s", insert=text)) == 530
+        assert count(cluster, "big", cluster.write("s", delete=text)) == 0
+        assert "a node has ended" not in cluster.log()
+
+
 @pytest.mark.bug(1330)
 @pytest.mark.skipif(not EARLIER, reason="EARLIER_BINARY is not set")
 def test_the_cuts_that_were_served_without_that_limit_keep_their_diffs():
@@ -95,3 +108,21 @@ def test_the_cuts_that_were_served_without_that_limit_keep_their_diffs():
         cluster.write("s", insert=members("ann", 1))
         eventually(lambda: waiting(cluster) == ["big"])
         assert count(cluster, "big", cluster.write("s", delete=members("big", 50_000))) == 40_000
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(400)
+@pytest.mark.known_issue(1441, match="the evaluators have not come back")
+@pytest.mark.skipif(not EARLIER, reason="EARLIER_BINARY is not set")
+def test_a_shard_that_such_a_text_has_killed_returns_after_the_upgrade():
+    with cluster_with("0", 2 << 20, binary=EARLIER) as cluster:
+        cluster.register("ann", "q", QUERY)
+        cluster.write("s", insert=members("big", 3000))
+        cluster.write("s", insert={"doc": [["big", 1, "x" * 10**6]]})
+        eventually(lambda: cluster.log().count("a node has ended") >= 4, 90)
+        cluster.stop()
+        limit(cluster, "-d", 2 << 20).start()
+        position = cluster.write("s", insert=members("ann", 1))
+        eventually(lambda: waiting(cluster) == ["big"], 90)
+        is_back = wait_for(lambda: is_served(cluster, position, tenant="ann", patience=0, timeout=3), 140, 1)
+        assert is_back, "the evaluators have not come back"
