@@ -60,9 +60,10 @@ impl SharedCatalog {
         let attempt = || {
             let mut bytes = vec![0; self.0.metadata().ok()?.len() as usize];
             self.0.read_exact_at(&mut bytes, 0).ok()?;
-            let payload = record::read_next(&mut bytes.get(DIGEST_BYTES..)?, bytes.len()).ok()?;
-            let (&is_unsaved, packed) = payload.split_first()?;
-            let mut catalog = PackedCatalog(packed.to_vec()).unpack()?;
+            let record = bytes.get(DIGEST_BYTES..)?;
+            let end = record::check(record, record.len()).ok()??;
+            let (&is_unsaved, packed) = record[record::HEADER_BYTES..end].split_first()?;
+            let mut catalog = PackedCatalog::unpack_from(packed)?;
             catalog.is_unsaved = is_unsaved != 0;
             Some(catalog)
         };

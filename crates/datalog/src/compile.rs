@@ -17,6 +17,20 @@ pub fn compile(files: &[File]) -> Result<Plan, Diagnostics> {
     compile_as(Role::Program, files).map(|(plan, _)| plan)
 }
 
+/// The same for a program that no cluster has yet, which has lower limits.
+pub fn compile_new(files: &[File]) -> Result<Plan, Diagnostics> {
+    check_length(files)?;
+    compile_as(Role::NewProgram, files).map(|(plan, _)| plan)
+}
+
+/// Refuses the files of a new program or schema if they are too long to parse. It takes no memory.
+pub fn check_length(files: &[File]) -> Result<(), Diagnostics> {
+    let mut spans = files.iter().flat_map(|file| syntax::token_spans(&file.text).map(move |bytes| (file, bytes)));
+    let Some((file, bytes)) = spans.nth(limits::MAX_NEW_TOKENS) else { return Ok(()) };
+    let message = format!("the text has more than {} names, values and punctuation marks", limits::MAX_NEW_TOKENS);
+    Err(Diagnostic::new(file, bytes, message).with_help("put rows in a source, or divide the program").into())
+}
+
 /// Compiles a program that runs alone, as under Soufflé, and says which files it reads and writes. An input that no
 /// output needs is not read.
 pub fn compile_standalone(files: &[File]) -> Result<(Plan, Vec<Transfer>), Diagnostics> {
@@ -62,9 +76,15 @@ pub fn schema(files: &[File]) -> Result<Vec<plan::Relation>, Diagnostics> {
     checked(Role::Program, files).map(|program| program.relations)
 }
 
-/// What is doubtful in a program that compiles: each computation in a recursion that nothing bounds, and the slips of `lints`.
+/// The same for a source that no cluster has yet.
+pub fn new_schema(files: &[File]) -> Result<Vec<plan::Relation>, Diagnostics> {
+    check_length(files)?;
+    checked(Role::NewProgram, files).map(|program| program.relations)
+}
+
+/// What is doubtful in a new program that compiles: each computation in a recursion that nothing bounds, and the slips of `lints`.
 pub fn warnings(files: &[File]) -> Vec<Diagnostic> {
-    let Ok(program) = checked(Role::Program, files) else { return Vec::new() };
+    let Ok(program) = check_length(files).and_then(|()| checked(Role::NewProgram, files)) else { return Vec::new() };
     with_lints(files, &limits::PROGRAM, check::warnings(&program))
 }
 
@@ -89,6 +109,7 @@ pub(crate) fn checked_with_holes(role: Role<'_>, files: &[File], holes: &[u32]) 
     let mut report = Report::default();
     let text = syntax::parse_with_holes(files, holes, role.limits(), &mut report);
     let mut program = check::check(&text, role, Ranges::Whole, &mut report);
+    drop(text);
     if report.is_empty() {
         lower::caught::count_overflows(&mut program, role.limits()).unwrap_or_else(|problem| report.add(problem));
     }

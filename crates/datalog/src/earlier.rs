@@ -18,14 +18,6 @@ pub fn compile(files: &[File]) -> Result<Plan, Diagnostics> {
     crate::compile(files).or_else(|errors| failing(files, &errors).ok_or(errors))
 }
 
-/// Refuses a program that would only compile to one that fails.
-pub fn check_program(files: &[File]) -> Result<(), Diagnostics> {
-    if !files.iter().any(|file| may_have_changed(&file.text)) {
-        return Ok(());
-    }
-    crate::compile(files).err().filter(|errors| failing(files, errors).is_some()).map_or(Ok(()), Err)
-}
-
 /// False of most texts whose meaning has not, and far cheaper than compiling.
 pub fn may_have_changed(text: &str) -> bool {
     ["range", "json_each", "json_keys", "split", "coalesce", "param"].iter().any(|word| text.contains(word))

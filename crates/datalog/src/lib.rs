@@ -30,8 +30,8 @@ mod syntax;
 pub mod transfer;
 
 pub use compile::{
-    compile, compile_query, compile_standalone, query_arities, query_columns, query_parameters, query_warnings, schema,
-    warnings,
+    check_length, compile, compile_new, compile_query, compile_standalone, new_schema, query_arities, query_columns,
+    query_parameters, query_warnings, schema, warnings,
 };
 pub use diagnostic::{Diagnostic, Diagnostics, File};
 pub use limits::{MAX_COLUMNS, MAX_QUERY_BYTES};

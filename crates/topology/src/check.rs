@@ -5,21 +5,24 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Deref,
     sync::Arc,
 };
 
-use cutwater_datalog::{Diagnostics, File};
+use cutwater_datalog::{Diagnostic, Diagnostics, File};
 use cutwater_plan::{Column, Plan, Relation, RelationId, clock};
 use cutwater_rows::Type;
 
 use crate::{
-    Audience, Definition, Network, Output, Program, ProgramId, Publisher, Source, SourceId, View, ViewId, Views,
+    Audience, Definition, Network, Output, PackedPlan, Program, ProgramId, Publisher, Source, SourceId, View, ViewId,
+    Views,
+    capacity::{self, MAX_COMPILED_BYTES},
     defaults,
     errors::{Errors, suggest},
     explained::Leak,
     manifest::{Manifest, ProgramEntry, SourceEntry, Text, ViewEntry},
     order::order,
-    wiring::{Match, Offers, union},
+    wiring::{Match, Offers},
 };
 
 impl Network {
@@ -29,28 +32,28 @@ impl Network {
     }
 
     /// An `explain` that could show others' rows is refused in a new network. A stored one must open, so there it has no effect.
+    /// Only a new one is held to the limits of [`capacity`], and to the present meaning of its rules.
     pub(crate) fn check_as(definition: &Definition, is_new: bool) -> Result<Network, Diagnostics> {
         let file = definition.network_file();
         let mut report = Errors::new(&file);
         let Manifest { sources, programs, views: view_entries, quotas } = Manifest::parse(&file.text, &mut report);
 
-        let schema = |files: &[File]| cutwater_datalog::schema(files).map(Arc::<[_]>::from);
-        let schemas = compile(definition, sources.iter().map(|source| &source.schema), schema, &mut report);
-        let plan = |files: &[File]| cutwater_datalog::earlier::compile(files).map(Arc::new);
-        let plans = compile(definition, programs.iter().map(|program| &program.rules), plan, &mut report);
+        let Compiled { schemas, plans } = Compiled::new(definition, (&sources, &programs), is_new, &mut report)?;
 
         let resolve = |(entry, schema): (_, Option<_>)| Some(resolve_source(entry, schema?, &mut report));
         let resolved = Vec::from_iter(sources.iter().zip(schemas).map(resolve));
 
-        let mut offers = Offers::default();
+        let mut offers = Offers::new(is_new);
         for (id, (entry, source)) in sources.iter().zip(&resolved).enumerate() {
             offers.add_source(&entry.name, SourceId(id), source.as_ref(), &mut report);
         }
         for (id, (program, plan)) in programs.iter().zip(&plans).enumerate() {
-            offers.add_program(&program.name, ProgramId(id), plan.as_deref(), &mut report);
+            offers.add_program(&program.name, ProgramId(id), plan.as_deref().map(Deref::deref), &mut report);
         }
         let wired: Vec<Wired> = (programs.iter().zip(&plans).enumerate())
-            .map(|(id, (program, plan))| wire(ProgramId(id), program, plan.as_deref(), &offers, &mut report))
+            .map(|(id, (program, plan))| {
+                wire(ProgramId(id), program, plan.as_deref().map(Deref::deref), &offers, &mut report)
+            })
             .collect();
         let views: Vec<View> = view_entries.iter().filter_map(|view| publish(view, &offers, &mut report)).collect();
         let order = order_programs(&programs, &wired, &mut report);
@@ -93,38 +96,89 @@ impl Network {
                 }
             }
         }
+        network.release_plans();
         report.finish().map(|()| network)
     }
 }
 
-/// What each list of files compiles to; nothing where there are errors.
-fn compile<'a, T: Clone>(
-    definition: &Definition,
-    lists: impl Iterator<Item = &'a Vec<Text>>,
-    compiler: impl Fn(&[File]) -> Result<T, Diagnostics>,
-    report: &mut Errors,
-) -> Vec<Option<T>> {
-    let mut compile_one = |paths: &[Text]| {
-        let mut files = Vec::new();
-        for path in paths {
-            match definition.file(path.get_ref()) {
-                Ok(file) => files.push(file),
-                Err(reason) => {
-                    let help = "a path is relative to the network file";
-                    report.error(path.span(), format!("cannot read `{path}`: {reason}"), help);
-                }
-            }
-        }
-        let whole = !files.is_empty() && files.len() == paths.len();
-        whole.then(|| compiler(&files))?.map_err(|errors| report.add(errors)).ok()
-    };
-    let mut compiled = BTreeMap::new();
-    lists.map(|paths| compiled.entry(paths).or_insert_with(|| compile_one(paths)).clone()).collect()
+/// What the files of each source and program compile to; nothing where there are errors.
+struct Compiled {
+    schemas: Vec<Option<Arc<[Relation]>>>,
+    plans: Vec<Option<Arc<PackedPlan>>>,
 }
 
+impl Compiled {
+    /// It reports the errors of the files, and fails as soon as a new network is too large.
+    fn new(
+        definition: &Definition,
+        (sources, programs): (&[SourceEntry], &[ProgramEntry]),
+        is_new: bool,
+        report: &mut Errors,
+    ) -> Result<Compiled, Diagnostics> {
+        let mut total = 0;
+        let mut hold = |bytes: usize, name: &Text| {
+            total += bytes;
+            if !is_new || total <= MAX_COMPILED_BYTES {
+                return Ok(());
+            }
+            let message = format!("with `{name}`, the network compiles to more than {} MiB", MAX_COMPILED_BYTES >> 20);
+            let help = "put rows in a source, or let programs list the same files, which then count once";
+            Err(Diagnostics::from(Diagnostic::new(&definition.network_file(), name.span(), message).with_help(help)))
+        };
+        let (mut schemas, mut known) = (Vec::new(), BTreeMap::new());
+        for SourceEntry { name, schema: paths, .. } in sources {
+            let compiler = if is_new { cutwater_datalog::new_schema } else { cutwater_datalog::schema };
+            let schema =
+                known.entry(paths).or_insert_with(|| compile(definition, paths, compiler, report).map(Arc::from));
+            hold(schema.as_deref().map_or(0, capacity::schema_bytes), name)?;
+            schemas.push(schema.clone());
+        }
+        let (mut plans, mut known) = (Vec::new(), BTreeMap::new());
+        for ProgramEntry { name, rules: paths, .. } in programs {
+            if !known.contains_key(paths) {
+                let compiler = if is_new { cutwater_datalog::compile_new } else { cutwater_datalog::earlier::compile };
+                let plan = compile(definition, paths, compiler, report);
+                hold(plan.as_ref().map_or(0, capacity::plan_bytes), name)?;
+                known.insert(paths, plan.map(|plan| Arc::new(PackedPlan::new(plan))));
+            }
+            plans.push(known[paths].clone());
+        }
+        Ok(Compiled { schemas, plans })
+    }
+}
+
+/// What a list of files compiles to, unless there are errors.
+fn compile<T>(
+    definition: &Definition,
+    paths: &[Text],
+    compiler: fn(&[File]) -> Result<T, Diagnostics>,
+    report: &mut Errors,
+) -> Option<T> {
+    let mut files = Vec::new();
+    for path in paths {
+        match definition.file(path.get_ref()) {
+            Ok(file) => files.push(file),
+            Err(reason) => {
+                let help = "a path is relative to the network file";
+                report.error(path.span(), format!("cannot read `{path}`: {reason}"), help);
+            }
+        }
+    }
+    let whole = !files.is_empty() && files.len() == paths.len();
+    whole.then(|| compiler(&files))?.map_err(|errors| report.add(errors)).ok()
+}
+
+/// A source's relations, and what gives the index of a name among them, or reports that there is none.
+pub(crate) type Schema<'s> = (&'s [Relation], &'s dyn Fn(&Text, &mut Errors) -> Option<usize>);
+
 fn resolve_source(entry: &SourceEntry, relations: Arc<[Relation]>, report: &mut Errors) -> Source {
-    let (name, keys) = (entry.name.to_string(), resolve_keys(entry, &relations, report));
-    let defaults = defaults::resolve(entry, &relations, &keys, report);
+    let indexes = BTreeMap::from_iter(relations.iter().map(|it| &*it.name).zip(0..));
+    let find = |name: &Text, report: &mut Errors| {
+        let index = indexes.get(name.get_ref().as_str()).copied();
+        index.or_else(|| report.find(name, (&entry.name, "relation"), relations.iter().map(|it| &*it.name)))
+    };
+    let (name, keys) = (entry.name.to_string(), resolve_keys(entry, (&relations, &find), report));
+    let defaults = defaults::resolve(entry, (&relations, &find), &keys, report);
     let (is_alone, expect_every) = (entry.alone, entry.expect_every);
     let is_open_to_tenants = entry.tenant_column.is_some();
     let source =
@@ -155,9 +209,9 @@ fn check_tenant_column(column: &Text, source: &Source, report: &mut Errors) {
 }
 
 /// A source's keys, by the indexes of relations and columns.
-fn resolve_keys(source: &SourceEntry, relations: &[Relation], report: &mut Errors) -> BTreeMap<usize, Vec<usize>> {
+fn resolve_keys(source: &SourceEntry, (relations, find): Schema, report: &mut Errors) -> BTreeMap<usize, Vec<usize>> {
     let resolve = |(name, columns): &(Text, Vec<Text>)| {
-        let relation = report.find(name, (&source.name, "relation"), relations.iter().map(|it| &*it.name))?;
+        let relation = find(name, report)?;
         let choices = || relations[relation].columns.iter().map(|column| &*column.name);
         let key: BTreeSet<_> =
             columns.iter().filter_map(|column| report.find(column, (name, "column"), choices())).collect();
@@ -192,12 +246,15 @@ fn wire<'a>(
     report: &mut Errors,
 ) -> Wired<'a> {
     let mut wired = Wired::default();
+    let inputs = || plan.into_iter().flat_map(Plan::inputs);
+    let mut unwired = BTreeMap::from_iter(inputs().map(|(id, input)| (&input.name, (id, input))));
     for (name, patterns) in &program.inputs {
         let found = offers.resolve(patterns, Some(Publisher::Program(id)), report);
         wired.note_reads(&found);
         let Some(plan) = plan else { continue };
-        match plan.inputs().find(|(_, input)| input.name == *name.get_ref()) {
-            Some((id, input)) => wired.inputs.push((id, union(&found, &input.name, &input.columns, report))),
+        match unwired.remove(name.get_ref()) {
+            Some((id, input)) => wired.inputs.push((id, offers.unite(&found, &input.name, &input.columns, report))),
+            None if report.is_full() => {}
             None => {
                 let choices = suggest(name.get_ref(), plan.inputs().map(|(_, input)| input.name.as_str()));
                 let help = format!("only its `.input` relations can be fed; {choices}");
@@ -206,18 +263,20 @@ fn wire<'a>(
         }
     }
     let offered = offers.resolve(&program.by_name, Some(Publisher::Program(id)), report);
-    for (id, input) in plan.into_iter().flat_map(Plan::inputs) {
-        let found = Vec::from_iter(offered.iter().copied().filter(|found| found.relation == input.name));
+    let mut by_name = BTreeMap::<_, Vec<_>>::new();
+    offered.iter().for_each(|&found| by_name.entry(found.relation).or_default().push(found));
+    for (id, input) in inputs() {
+        let found = by_name.remove(&*input.name).unwrap_or_default();
         if input.name == clock::NAME {
             wired.inputs.push((id, vec![Output::CLOCK]));
-        } else if wired.inputs.iter().any(|(wired, _)| *wired == id) {
+        } else if !unwired.contains_key(&input.name) {
             continue;
         } else if !found.is_empty() {
             wired.note_reads(&found);
-            wired.inputs.push((id, union(&found, &input.name, &input.columns, report)));
+            wired.inputs.push((id, offers.unite(&found, &input.name, &input.columns, report)));
         } else if let Some(pattern) = program.by_name.first() {
             // What a publisher with errors offers is not known.
-            if offers.are_all_known() {
+            if !report.is_full() && offers.are_all_known() {
                 let hint = suggest(&input.name, offered.iter().map(|found| found.relation));
                 report.error(
                     pattern.span(),
@@ -240,7 +299,7 @@ fn publish<'a>(view: &'a ViewEntry, offers: &Offers<'a>, report: &mut Errors) ->
     // Sources gain a column one by one, and the view has it once they all have.
     let columns =
         found.iter().map(|it| it.columns.len()).min().map(|width| &found[0].columns[..width.max(found[0].required)])?;
-    let from = union(&found, view.name.get_ref(), columns, report);
+    let from = offers.unite(&found, view.name.get_ref(), columns, report);
     let audience = audience(view, columns, report)?;
     let (name, is_explained) = (view.name.to_string(), view.explain);
     Some(View { name, columns: columns.to_vec(), from, audience, is_explained, sources: Vec::new() })

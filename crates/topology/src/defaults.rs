@@ -9,6 +9,7 @@ use cutwater_rows::{Arity, Changes, Row, Type};
 
 use crate::{
     ByteSize, Catalog, Network, Output, Publisher, Source,
+    check::Schema,
     errors::Errors,
     manifest::{DefaultEntry, SourceEntry, Text},
 };
@@ -49,7 +50,7 @@ impl Catalog {
     /// What a publisher is to fit a relation's rows to, for a reader of so many columns. A source is always told, as it may gain one.
     pub fn arity(&self, output: Output, width: usize) -> Option<Arity> {
         if let Publisher::Program(id) = output.publisher {
-            let is_wider = self.program(id)?.plan.relations[output.relation].columns.len() > width;
+            let is_wider = self.program(id)?.plan.relation(output.relation).columns.len() > width;
             return is_wider.then(|| Arity::exactly(width));
         }
         Some(self.all_revisions().next_back()?.network.arity(output)?.truncated(width))
@@ -59,12 +60,12 @@ impl Catalog {
 /// A source's defaults, by the index of each relation that has any.
 pub(crate) fn resolve(
     source: &SourceEntry,
-    relations: &[Relation],
+    (relations, find): Schema,
     keys: &BTreeMap<usize, Vec<usize>>,
     report: &mut Errors,
 ) -> BTreeMap<usize, Vec<Constant>> {
     let resolve = |(name, given): &(Text, Vec<DefaultEntry>)| {
-        let index = report.find(name, (&source.name, "relation"), relations.iter().map(|it| &*it.name))?;
+        let index = find(name, report)?;
         let key = keys.get(&index).map_or(&[][..], Vec::as_slice);
         Some((index, of_relation((name, &relations[index], key), given, report)))
     };

@@ -10,12 +10,12 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use cutwater_datalog::{Diagnostic, Diagnostics, File, ambiguity, earlier};
+use cutwater_datalog::{Diagnostic, Diagnostics, File, ambiguity};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::{
-    Network,
+    Network, capacity,
     errors::Errors,
     manifest::{Manifest, Text, ViewEntry},
 };
@@ -156,8 +156,9 @@ impl Definition {
     }
 
     /// Refuses what only a cluster that has it already may go on with: a view or an atom that has the name of a test and
-    /// of a relation, or a comment that swallows lines. See [`ambiguity`], and for ranges [`earlier`].
+    /// of a relation, or a comment that swallows lines. See [`ambiguity`]. So too a text that is too long to parse.
     pub fn admit(&self) -> Result<(), Diagnostics> {
+        self.check_lengths()?;
         let file = self.network_file();
         let mut report = Errors::new(&file);
         for ViewEntry { name, .. } in Manifest::parse(&file.text, &mut Errors::new(&file)).views {
@@ -168,22 +169,29 @@ impl Definition {
         }
         let files = self.files.keys().filter_map(|path| self.file(path).ok());
         files.filter_map(|file| ambiguity::check_comments(&file).err()).for_each(|it| report.add(it));
-        self.rule_sets().iter().filter_map(|files| ambiguity::check_program(files).err()).for_each(|it| report.add(it));
-        self.rule_sets().iter().filter_map(|files| earlier::check_program(files).err()).for_each(|it| report.add(it));
+        self.rule_sets().filter_map(|files| ambiguity::check_program(&files).err()).for_each(|it| report.add(it));
         report.finish()
+    }
+
+    fn check_lengths(&self) -> Result<(), Diagnostics> {
+        let file = self.network_file();
+        let mut report = Errors::new(&file);
+        capacity::check_network_file(&file.text, &mut report);
+        report.finish()?;
+        self.rule_sets().try_for_each(|files| cutwater_datalog::check_length(&files))
     }
 
     /// Refuses rules that version 0.2.0 gave another meaning than this one does.
     pub fn check_as_in_0_2(&self) -> Result<(), Diagnostics> {
-        self.rule_sets().iter().try_for_each(|files| ambiguity::check_as_in_0_2(files))
+        self.rule_sets().try_for_each(|files| ambiguity::check_as_in_0_2(&files))
     }
 
     /// The files of each program, once however many programs share them.
-    fn rule_sets(&self) -> Vec<Vec<File>> {
+    fn rule_sets(&self) -> impl Iterator<Item = Vec<File>> {
         let file = self.network_file();
         let programs = Manifest::parse(&file.text, &mut Errors::new(&file)).programs;
-        let read = |paths: &Vec<Text>| paths.iter().filter_map(|path| self.file(path.get_ref()).ok()).collect();
-        BTreeSet::from_iter(programs.iter().map(|program| &program.rules)).into_iter().map(read).collect()
+        let read = |paths: Vec<Text>| paths.iter().filter_map(|path| self.file(path.get_ref()).ok()).collect();
+        BTreeSet::from_iter(programs.into_iter().map(|program| program.rules)).into_iter().map(read)
     }
 
     /// The text of the network file.

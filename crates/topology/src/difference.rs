@@ -142,7 +142,7 @@ impl Network {
         let programs = self
             .programs
             .values()
-            .map(|it| (&it.name, (&it.plan, it.workers, it.memory, it.tenant_turn, self.inputs_by_name(it))));
+            .map(|it| (&it.name, (it.plan.encoded(), it.workers, it.memory, it.tenant_turn, self.inputs_by_name(it))));
         let views = self.views.values().map(|it| (&it.name, (it.audience, &it.columns, self.names(&it.from))));
         let parts = (sources, BTreeMap::from_iter(programs), BTreeMap::from_iter(views), &self.quotas);
         let digest = Sha256::digest(postcard::to_stdvec(&parts).expect("every network can be encoded"));
@@ -158,7 +158,7 @@ impl Network {
         let name = |output: &Output| match output.publisher {
             Publisher::Source(id) => (&*self.sources[id.0].name, &*self.sources[id.0].relations[output.relation].name),
             Publisher::Program(id) => {
-                (&*self.programs[&id].name, &*self.programs[&id].plan.relations[output.relation].name)
+                (&*self.programs[&id].name, &*self.programs[&id].plan.relation(output.relation).name)
             }
             Publisher::Cuts | Publisher::Registry => ("", cutwater_plan::clock::NAME),
         };

@@ -24,7 +24,14 @@ impl Errors<'_> {
 
     /// Adds an error at these bytes of the network file.
     pub fn error(&mut self, at: Range<usize>, message: impl Into<String>, help: impl Into<String>) {
-        self.add(Diagnostic::new(self.network_file, at, message).with_help(help).into());
+        if !self.is_full() {
+            self.add(Diagnostic::new(self.network_file, at, message).with_help(help).into());
+        }
+    }
+
+    /// Whether there is no use in looking further.
+    pub fn is_full(&self) -> bool {
+        self.errors.len() >= MAX_ERRORS
     }
 
     /// The index of a name among the choices, which are what an owner has of some noun. If there is none, that is an error.
@@ -35,7 +42,7 @@ impl Errors<'_> {
         choices: impl Iterator<Item = &'c str> + Clone,
     ) -> Option<usize> {
         let found = choices.clone().position(|choice| choice == name.get_ref());
-        if found.is_none() {
+        if found.is_none() && !self.is_full() {
             self.error(name.span(), format!("`{owner}` has no {noun} `{name}`"), suggest(name.get_ref(), choices));
         }
         found
@@ -44,7 +51,7 @@ impl Errors<'_> {
     /// Adds the errors of a rule file, once each however many programs share it.
     pub fn add(&mut self, errors: Diagnostics) {
         for error in errors.0 {
-            if self.errors.len() < MAX_ERRORS && !self.errors.contains(&error) {
+            if !self.is_full() && !self.errors.contains(&error) {
                 self.errors.push(error);
             }
         }

@@ -5,6 +5,7 @@
 //! The two make its first [`Catalog`], which from then on changes only through the registry.
 
 mod balance;
+mod capacity;
 mod catalog;
 mod check;
 mod colocation;
@@ -23,6 +24,7 @@ mod network;
 mod open_files;
 mod order;
 mod packed;
+mod packed_plan;
 mod placement;
 mod quotas;
 mod redundancy;
@@ -52,6 +54,7 @@ pub use limits::Limits;
 pub use network::{Audience, Network, Output, Program, ProgramId, Publisher, Source, SourceId, View, ViewId};
 pub use open_files::{OPEN_FILES_REMEDY, files_reserved_for};
 pub use packed::PackedCatalog;
+pub use packed_plan::PackedPlan;
 pub use placement::{Host, Machine, Placement, PlacementError, SLACK_ROUND_TRIPS};
 pub use quotas::{Quota, QuotaExceeded, QuotaTable, Quotas};
 pub use redundancy::{Component, FailureDomain};

@@ -22,6 +22,8 @@ const MAX_NAME_BYTES: usize = 128;
 const MAX_WORKERS: u32 = 64;
 /// The `memory` of a program that names none.
 const DEFAULT_MEMORY: u64 = 4 << 30;
+/// Of a longer file only the first syntax error is reported, as the parser would keep one for each byte.
+const RECOVERED_BYTES: usize = 1 << 20;
 
 /// A key or a string of the network file.
 pub type Text = Spanned<String>;
@@ -84,13 +86,21 @@ pub struct ViewEntry {
 impl Manifest {
     /// Reads as much as is well formed. After a syntax error that is nothing, since what follows it can't be trusted.
     pub fn parse(text: &str, report: &mut Errors) -> Manifest {
-        let (root, errors) = DeTable::parse_recoverable(text);
-        for error in &errors {
-            report.error(error.span().unwrap_or_default(), error.message(), "a network file is written in TOML");
-        }
-        if !errors.is_empty() {
-            return Manifest::default();
-        }
+        let root = match DeTable::parse(text) {
+            Ok(root) => root,
+            Err(first) => {
+                let errors =
+                    if text.len() > RECOVERED_BYTES { vec![first] } else { DeTable::parse_recoverable(text).1 };
+                for error in &errors {
+                    report.error(
+                        error.span().unwrap_or_default(),
+                        error.message(),
+                        "a network file is written in TOML",
+                    );
+                }
+                return Manifest::default();
+            }
+        };
         let [sources, programs, views, quotas] =
             keys(root.into_inner(), ["sources", "programs", "views", "quotas"], report);
         Manifest {

@@ -10,7 +10,7 @@ use cutwater_datalog::{Diagnostics, ambiguity, provenance::Rules};
 use cutwater_plan::{Column, Constant, Plan, Relation, RelationId, preserved::Preserved};
 use serde::{Deserialize, Serialize};
 
-use crate::{Definition, Limits, QuotaTable, TableDigest, Views};
+use crate::{Definition, Limits, PackedPlan, QuotaTable, TableDigest, Views};
 
 /// A source's index in [`Network::sources`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -154,6 +154,11 @@ impl Source {
         self.relations.iter().enumerate().filter(|(index, _)| !self.removed_relations.contains(index))
     }
 
+    /// The index of each relation of its schema, by its name.
+    pub(crate) fn indexes(&self) -> BTreeMap<&str, usize> {
+        self.schema().map(|(index, relation)| (&*relation.name, index)).collect()
+    }
+
     /// The index of the relation that its schema has under this name.
     pub fn relation_named(&self, name: &str) -> Option<usize> {
         let is_it =
@@ -168,7 +173,7 @@ pub struct Program {
     /// Its name.
     pub name: String,
     /// Its rules. Programs with the same files share them.
-    pub plan: Arc<Plan>,
+    pub plan: Arc<PackedPlan>,
     /// Each input of the plan, and the distinct relations of which it is the set union.
     pub inputs: Vec<(RelationId, Vec<Output>)>,
     /// The sources that it depends on, through any path, in order.

@@ -1,6 +1,6 @@
 //! A catalog as bytes, with its networks checked, which is how each of hundreds of processes gets it.
 //!
-//! Unpacking parses and compiles nothing, so it is quick and leaves no garbage. Equal plans, schemas and files are packed once,
+//! Unpacking parses and compiles nothing, and leaves each [plan](PackedPlan) compressed. Equal plans, schemas and files are packed once,
 //! and shared again when unpacked. The bytes are for one build, and not for keeping.
 
 use std::{
@@ -10,13 +10,13 @@ use std::{
     time::Duration,
 };
 
-use cutwater_plan::{Constant, Plan, Relation, RelationId, preserved::Preserved};
+use cutwater_plan::{Constant, Relation, RelationId, preserved::Preserved};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::{
-    Catalog, Definition, Layout, Limits, Network, Output, Program, ProgramId, QuotaTable, Source, SourceId, Views,
-    definition::Omitted,
+    Catalog, Definition, Layout, Limits, Network, Output, PackedPlan, Program, ProgramId, QuotaTable, Revision, Source,
+    SourceId, Views, definition::Omitted,
 };
 
 /// A catalog, after a checksum of it.
@@ -26,7 +26,7 @@ pub struct PackedCatalog(pub Vec<u8>);
 #[derive(Default, Serialize, Deserialize)]
 struct Shared {
     schemas: Vec<Arc<[Relation]>>,
-    plans: Vec<Arc<Plan>>,
+    plans: Vec<Arc<PackedPlan>>,
     /// That of the network which was packed or unpacked last.
     #[serde(skip)]
     definition: Option<Arc<Definition>>,
@@ -77,8 +77,13 @@ impl PackedCatalog {
 
     /// Nothing, if these are not such bytes.
     pub fn unpack(&self) -> Option<Catalog> {
+        PackedCatalog::unpack_from(&self.0)
+    }
+
+    /// The same for bytes that are part of others.
+    pub fn unpack_from(bytes: &[u8]) -> Option<Catalog> {
         let (_, bytes) =
-            self.0.split_first_chunk().filter(|(sum, bytes)| **sum == crc32c::crc32c(bytes).to_le_bytes())?;
+            bytes.split_first_chunk().filter(|(sum, bytes)| **sum == crc32c::crc32c(bytes).to_le_bytes())?;
         let (mut shared, packed): (Shared, Catalog<PackedNetwork>) = postcard::from_bytes(bytes).ok()?;
         packed.convert(|_, network| shared.unpack(network).map(Arc::new).ok_or(())).ok()
     }
@@ -94,6 +99,17 @@ impl Catalog {
         }
     }
 
+    /// How much the revisions before the present one add to its packed form.
+    pub(crate) fn replaced_bytes(&self) -> usize {
+        let bytes = |revisions: &[Revision]| {
+            let mut shared = Shared::default();
+            let packed = Vec::from_iter(revisions.iter().map(|revision| shared.pack(&revision.network)));
+            let size = postcard::serialize_with_flavor(&(shared, packed), postcard::ser_flavors::Size::default());
+            size.expect("every network can be encoded")
+        };
+        usize::saturating_sub(bytes(&self.revisions), bytes(std::slice::from_ref(self.present())))
+    }
+
     /// A digest on which two nodes agree only if they are of one cluster, and both name their formats in a handshake.
     pub fn fingerprint(&self) -> [u8; 32] {
         Sha256::new().chain_update("formats are negotiated").chain_update(self.cluster).finalize().into()
@@ -105,7 +121,8 @@ impl Catalog {
 pub(crate) fn digest(network: &Network, layout: &Layout) -> [u8; 32] {
     let mut shared = Shared::default();
     let PackedNetwork { sources, programs, views, .. } = shared.pack(network);
-    let parts = (shared.schemas, shared.plans, sources, programs, views, layout);
+    let plans = Vec::from_iter(shared.plans.iter().map(|plan| plan.encoded()));
+    let parts = (shared.schemas, plans, sources, programs, views, layout);
     Sha256::digest(postcard::to_stdvec(&parts).expect("every network can be encoded")).into()
 }
 

@@ -58,16 +58,21 @@ impl Views {
         self.listed.iter().chain(&self.earlier).map(|(&id, view)| (id, view))
     }
 
-    /// The versions that go on if a view takes the place of the one with its name, by their numbers of columns.
+    /// Gives the versions that go on if a view takes the place of the one with its name, by their numbers of columns.
     ///
     /// Columns may be renamed, but not while others come or go: a new one in the middle could pass for a last one by its type.
-    pub(crate) fn continued_by(&self, next: &View) -> BTreeMap<usize, ViewId> {
-        let own = self.versions().filter(|(_, view)| (&view.name, view.audience) == (&next.name, next.audience));
-        let is_continued = |(id, view): &(ViewId, &View)| {
-            next.columns.starts_with(&view.columns) || self.listed.contains_key(id) && view.has_same_interface(next)
-        };
-        let widest = own.clone().filter(is_continued).map(|(_, view)| view.columns.len()).max();
-        own.map(|(id, view)| (view.columns.len(), id)).filter(|&(width, _)| Some(width) <= widest).collect()
+    pub(crate) fn continuations(&self) -> impl Fn(&View) -> BTreeMap<usize, ViewId> {
+        let mut by_name = BTreeMap::<&str, Vec<_>>::new();
+        self.versions().for_each(|(id, view)| by_name.entry(&view.name).or_default().push((id, view)));
+        move |next| {
+            let namesakes = by_name.get(&*next.name).into_iter().flatten().copied();
+            let own = namesakes.filter(|(_, view)| view.audience == next.audience);
+            let is_continued = |(id, view): &(ViewId, &View)| {
+                next.columns.starts_with(&view.columns) || self.listed.contains_key(id) && view.has_same_interface(next)
+            };
+            let widest = own.clone().filter(is_continued).map(|(_, view)| view.columns.len()).max();
+            own.map(|(id, view)| (view.columns.len(), id)).filter(|&(width, _)| Some(width) <= widest).collect()
+        }
     }
 
     /// Adds a view, given the ids of all its versions by their numbers of columns.

@@ -5,6 +5,7 @@
 //! mistake is reported once.
 
 use std::{
+    cell::Cell,
     collections::{BTreeMap, btree_map::Entry},
     ops::Bound,
 };
@@ -13,18 +14,24 @@ use cutwater_plan::{Column, Plan, Relation};
 
 use crate::{
     Output, ProgramId, Publisher, Source, SourceId,
+    capacity::MAX_MATCHES,
     errors::{Errors, suggest},
     manifest::Text,
 };
 
 /// What every source and program offers, by its name.
-#[derive(Default)]
-pub struct Offers<'a>(BTreeMap<&'a str, Offer<'a>>);
+pub struct Offers<'a> {
+    offers: BTreeMap<&'a str, Offer<'a>>,
+    /// How many more matches the network may keep. `None` once it has been reported for having too many.
+    room: Cell<Option<usize>>,
+}
 
 struct Offer<'a> {
     publisher: Publisher,
     /// Unknown if its files have errors.
     relations: Option<&'a [Relation]>,
+    /// Of all of a source's relations, or of a program's outputs.
+    indexes: BTreeMap<&'a str, usize>,
     source: Option<&'a Source>,
 }
 
@@ -41,35 +48,62 @@ pub struct Match<'a> {
 }
 
 impl<'a> Offers<'a> {
+    /// A new network may have only so many matches.
+    pub fn new(is_new: bool) -> Offers<'a> {
+        Offers { offers: BTreeMap::new(), room: Cell::new(Some(if is_new { MAX_MATCHES } else { usize::MAX })) }
+    }
+
     pub fn add_source(&mut self, name: &'a Text, id: SourceId, source: Option<&'a Source>, report: &mut Errors) {
         let relations = source.map(|source| &source.relations[..]);
-        self.add(name, Offer { publisher: Publisher::Source(id), relations, source }, report);
+        self.add(name, Offer::new(Publisher::Source(id), relations, source), report);
     }
 
     pub fn add_program(&mut self, name: &'a Text, id: ProgramId, plan: Option<&'a Plan>, report: &mut Errors) {
         let relations = plan.map(|plan| &plan.relations[..]);
-        self.add(name, Offer { publisher: Publisher::Program(id), relations, source: None }, report);
+        self.add(name, Offer::new(Publisher::Program(id), relations, None), report);
     }
 
     fn add(&mut self, name: &'a Text, offer: Offer<'a>, report: &mut Errors) {
-        match self.0.entry(name.get_ref()) {
+        match self.offers.entry(name.get_ref()) {
             Entry::Vacant(free) => drop(free.insert(offer)),
             Entry::Occupied(mut taken) => {
-                taken.get_mut().relations = None;
+                *taken.get_mut() = Offer { relations: None, indexes: BTreeMap::new(), ..*taken.get() };
                 let help = "rename one of them, so that a pattern can tell them apart";
                 report.error(name.span(), format!("`{name}` is both a source and a program"), help);
             }
         }
     }
 
-    /// Whether no source or program has errors in its files.
+    /// Whether no source or program has errors in its files, and no match has been left out.
     pub fn are_all_known(&self) -> bool {
-        self.0.values().all(|offer| offer.relations.is_some())
+        self.room.get().is_some() && self.offers.values().all(|offer| offer.relations.is_some())
     }
 
     /// All that the patterns match, for a program's input or, without a `reader`, for a view.
     pub fn resolve(&self, patterns: &'a [Text], reader: Option<Publisher>, report: &mut Errors) -> Vec<Match<'a>> {
-        patterns.iter().flat_map(|pattern| self.resolve_one(pattern, reader, report)).collect()
+        let Some(room) = self.room.get() else { return Vec::new() };
+        let mut found = Vec::new();
+        for pattern in patterns {
+            found.append(&mut self.resolve_one(pattern, reader, report));
+            if found.len() > room {
+                let message =
+                    format!("with `{pattern}`, the inputs and views come to more than {MAX_MATCHES} relations");
+                report.error(
+                    pattern.span(),
+                    message,
+                    "unite the relations in one program, and let the others read that",
+                );
+                self.room.set(None);
+                return Vec::new();
+            }
+        }
+        found
+    }
+
+    /// The [`union`] of some matches, which the network keeps.
+    pub fn unite(&self, found: &[Match], name: &str, columns: &[Column], report: &mut Errors) -> Vec<Output> {
+        self.room.set(self.room.get().map(|room| room.saturating_sub(found.len())));
+        union(found, name, columns, report)
     }
 
     fn resolve_one(&self, pattern: &'a Text, reader: Option<Publisher>, report: &mut Errors) -> Vec<Match<'a>> {
@@ -78,28 +112,21 @@ impl<'a> Offers<'a> {
             report.error(pattern.span(), format!("`{pattern}` names no relation"), help);
             return Vec::new();
         };
-        let prefix = publishers.split('*').next().unwrap_or_default();
-        let matching: Vec<_> = (self.0.range::<str, _>((Bound::Included(prefix), Bound::Unbounded)))
-            .take_while(|(name, _)| name.starts_with(prefix))
-            .filter(|&(&name, entry)| {
-                name == publishers || Some(entry.publisher) != reader && matches(publishers, name)
-            })
-            .collect();
+        let is_read = |&(name, entry): &(&str, &Offer)| name == publishers || Some(entry.publisher) != reader;
+        let matching = Vec::from_iter(matching_in(&self.offers, publishers).filter(is_read));
         let mut found = Vec::new();
         for &(publisher, entry) in &matching {
-            for (index, Relation { name, columns, .. }) in entry.relations() {
-                if matches(relations, name) {
-                    let output = Output { publisher: entry.publisher, relation: index };
-                    let required = entry.source.map_or(columns.len(), |source| source.required_columns(index));
-                    found.push(Match { pattern, output, columns, required, publisher, relation: name });
-                }
+            for (relation, &index) in matching_in(&entry.indexes, relations) {
+                let columns = &entry.relations.unwrap_or_default()[index].columns;
+                let output = Output { publisher: entry.publisher, relation: index };
+                let required = entry.source.map_or(columns.len(), |source| source.required_columns(index));
+                found.push(Match { pattern, output, columns, required, publisher, relation });
             }
         }
-        found.sort_by_key(|found| (found.publisher, found.relation));
-        if found.is_empty() && matching.iter().all(|(_, entry)| entry.relations.is_some()) {
+        if found.is_empty() && !report.is_full() && matching.iter().all(|(_, entry)| entry.relations.is_some()) {
             let (reason, help) = match matching.first() {
                 None => {
-                    let others = self.0.iter().filter(|(_, entry)| Some(entry.publisher) != reader);
+                    let others = self.offers.iter().filter(|(_, entry)| Some(entry.publisher) != reader);
                     let help = suggest(publishers, others.map(|(name, _)| *name));
                     (format!("no other source or program is called `{publishers}`"), help)
                 }
@@ -112,14 +139,15 @@ impl<'a> Offers<'a> {
 }
 
 impl<'a> Offer<'a> {
-    /// All of a source's relations, or a program's outputs.
-    fn relations(&self) -> impl Iterator<Item = (usize, &'a Relation)> {
-        let all = self.relations.unwrap_or_default().iter().enumerate();
-        all.filter(|(_, relation)| relation.output || matches!(self.publisher, Publisher::Source(_)))
+    fn new(publisher: Publisher, relations: Option<&'a [Relation]>, source: Option<&'a Source>) -> Offer<'a> {
+        let offered = relations.unwrap_or_default().iter().zip(0..).filter(|(it, _)| it.output || source.is_some());
+        Offer { publisher, relations, indexes: offered.map(|(it, index)| (&*it.name, index)).collect(), source }
     }
 
     fn hint(&self, missing: &str) -> String {
-        let choices = suggest(missing, self.relations().map(|(_, relation)| relation.name.as_str()));
+        let mut offered = Vec::from_iter(&self.indexes);
+        offered.sort_by_key(|&(_, index)| index);
+        let choices = suggest(missing, offered.into_iter().map(|(&name, _)| name));
         match self.publisher {
             Publisher::Program(_) => format!("a program offers only its `.output` relations; {choices}"),
             _ => choices,
@@ -129,7 +157,7 @@ impl<'a> Offer<'a> {
 
 /// The distinct relations of a union whose columns must be those of `name`. Only their types need agree, and `name` may leave
 /// out last columns that have defaults.
-pub fn union(found: &[Match], name: &str, columns: &[Column], report: &mut Errors) -> Vec<Output> {
+fn union(found: &[Match], name: &str, columns: &[Column], report: &mut Errors) -> Vec<Output> {
     let agrees = |found: &&Match| {
         let read = found.columns.iter().take(columns.len().max(found.required));
         read.map(|c| c.kind).eq(columns.iter().map(|c| c.kind))
@@ -153,6 +181,14 @@ pub fn union(found: &[Match], name: &str, columns: &[Column], report: &mut Error
 
 fn describe(columns: &[Column]) -> String {
     columns.iter().map(|column| format!("{}: {}", column.name, column.kind)).collect::<Vec<_>>().join(", ")
+}
+
+/// The entries whose names fit a pattern, in order.
+fn matching_in<'n, 'm, T>(entries: &'m BTreeMap<&'n str, T>, pattern: &str) -> impl Iterator<Item = (&'n str, &'m T)> {
+    let prefix = pattern.split('*').next().unwrap_or_default();
+    let end = if prefix == pattern { Bound::Included(prefix) } else { Bound::Unbounded };
+    let from_prefix = entries.range::<str, _>((Bound::Included(prefix), end)).map(|(&name, entry)| (name, entry));
+    from_prefix.take_while(move |(name, _)| name.starts_with(prefix)).filter(move |(name, _)| matches(pattern, name))
 }
 
 /// Whether a name fits a pattern in which `*` stands for any text.

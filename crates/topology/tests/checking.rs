@@ -299,3 +299,15 @@ fn a_source_is_open_to_tenants_only_if_none_can_touch_the_rows_of_another() {
     refused(&source(", keys.link = ['a']"), &["the key of `link` lacks `tenant`", first]);
     refused(&source(", alone = true"), &["cannot be `alone`", first]);
 }
+
+#[test]
+fn a_stored_network_opens_though_a_new_one_of_its_size_is_refused() {
+    let names = Vec::from_iter((0..2000).map(|n| format!("r{n}"))).join(", ");
+    let columns = Vec::from_iter((0..1000).map(|n| format!("c{n}: number"))).join(", ");
+    let rules = format!("{RELAY} .decl {names}({columns})");
+    let text = format!("{SOURCES}{}", relay("p", "'north.link'"));
+    let definition = Definition::new(&text, [("facts.dl", FACTS), ("relay.dl", &rules)]);
+    let refusal = Network::check_new(&definition).map(drop).expect_err("it is too large").to_string();
+    assert!(refusal.contains("more than 8000000 literals and terms"), "{refusal}");
+    assert!(Network::check(&definition).is_ok());
+}

@@ -7,7 +7,7 @@ use cutwater_rows::Type;
 
 use super::{Atom, Clause, Expression, Form, Literal, Ranges, Role};
 use crate::{
-    limits::Budget,
+    limits::{Budget, DECLARED_TERMS},
     problem::{Problem, Report, Span},
     syntax::{self, Declaration, Name, Text, TypeDeclaration},
     transfer::{Direction, Transfer},
@@ -53,7 +53,9 @@ impl<'t, 'v> Declarations<'t, 'v> {
         this.declare_types(&text.types, report);
         for declaration in &text.relations {
             let first = declaration.names[0].span;
-            if let Err(problem) = budget.spend(0, declaration.names.len() * declaration.columns.len(), first) {
+            let columns = declaration.names.len() * declaration.columns.len();
+            let terms = DECLARED_TERMS * (declaration.names.len() + columns);
+            if let Err(problem) = budget.spend(0, columns, first).and_then(|()| budget.hold(terms, first)) {
                 report.add(problem);
                 return this;
             }
@@ -210,7 +212,7 @@ impl<'t, 'v> Declarations<'t, 'v> {
                 Some(columns) => return Some(self.add(name.text, columns, true)),
                 None => ("view or relation", "use a view that is published to you, or declare it with `.decl`"),
             },
-            Role::Program | Role::Standalone => ("relation", "declare it with `.decl`"),
+            Role::Program | Role::NewProgram | Role::Standalone => ("relation", "declare it with `.decl`"),
         };
         report.add(Problem::new(name.span, format!("there is no {what} `{}`", name.text)).help(help));
         None

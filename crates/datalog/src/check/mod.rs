@@ -36,6 +36,8 @@ use crate::{
 #[derive(Clone, Copy)]
 pub(crate) enum Role<'v> {
     Program,
+    /// A program that no cluster has yet.
+    NewProgram,
     /// A program outside a network. Its `.printsize` relations are outputs too.
     Standalone,
     /// With the columns of each view.
@@ -44,7 +46,11 @@ pub(crate) enum Role<'v> {
 
 impl Role<'_> {
     pub fn limits(self) -> &'static Limits {
-        if self.is_query() { &limits::QUERY } else { &limits::PROGRAM }
+        match self {
+            Role::Program | Role::Standalone => &limits::PROGRAM,
+            Role::NewProgram => &limits::NEW_PROGRAM,
+            Role::Query(_) => &limits::QUERY,
+        }
     }
 
     pub fn is_query(self) -> bool {
@@ -106,6 +112,7 @@ pub(crate) fn check<'t>(text: &Text<'t>, role: Role<'_>, ranges: Ranges, report:
     let mut budget = Budget::new(role.limits());
     let mut declarations = Declarations::new(text, (role, ranges), &mut budget, report);
     let mut clauses = std::mem::take(&mut declarations.implied);
+    clauses.reserve_exact(text.rules.len());
     let mut subsumptions = Subsumptions::new();
     for rule in &text.rules {
         if report.is_full() || budget.is_spent() {

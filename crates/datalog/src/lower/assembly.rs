@@ -18,7 +18,7 @@ pub(super) fn assemble(
     separate_inputs(&mut relations, &mut rules, subsumptions);
     subsumption::separate_candidates(&mut relations, &mut rules, subsumptions);
     // In a network, a program's inputs are wired by name, so they stay even if they are not read.
-    let keeps_inputs = matches!(role, Role::Program);
+    let keeps_inputs = matches!(role, Role::Program | Role::NewProgram);
     let is_wanted = |id, it: &Relation| it.output || it.input && keeps_inputs || Some(id) == errors;
     let ids = drop_unneeded(&mut relations, &mut rules, is_wanted);
 

@@ -37,6 +37,7 @@ impl Cases<'_> {
                 let counts = self.overflows_of(aggregate, relations)?;
                 let added = terms(&counts);
                 self.budget.spend(0, 4 * added, self.span)?;
+                self.budget.hold(added, self.span)?;
                 if added > MAX_TERMS {
                     return Err(Problem::new(
                         aggregate.span,

@@ -283,6 +283,7 @@ impl Lowering<'_> {
             return Ok(());
         }
         self.parse_once(&mut ordered.body);
+        self.budget.hold(1 + head.terms.len() + ordered.body.iter().map(Literal::size).sum::<usize>(), self.span)?;
         let origin = self.origins.get(&self.span).cloned();
         self.rules.push(Rule { origin, ..simplify::finish(head, ordered.body, &self.types) });
         Ok(())

@@ -102,13 +102,12 @@ impl<'t> Parser<'t> {
 
     /// One item or more.
     pub fn separated<T>(&mut self, separator: &str, mut item: impl FnMut(&mut Self) -> Parsed<T>) -> Parsed<Vec<T>> {
-        let mut items = Vec::new();
-        loop {
+        let mut items = vec![item(self)?];
+        while self.eat(separator) {
             items.push(item(self)?);
-            if !self.eat(separator) {
-                return Ok(items);
-            }
         }
+        items.shrink_to_fit();
+        Ok(items)
     }
 
     /// Any number of items, in parentheses.

@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 use cutwater_plan::{Constant, Functor, Test, value::Members};
 use cutwater_rows::Type;
 
-pub(crate) use self::tokens::return_in_comment;
+pub(crate) use self::tokens::{return_in_comment, token_spans};
 use crate::{
     diagnostic::File,
     limits::Limits,
@@ -48,6 +48,7 @@ pub(crate) fn parse_with_holes<'t>(
             parser.statements(&mut text, report);
         }
     }
+    text.rules.shrink_to_fit();
     if (1..=limits.columns).contains(&text.parameters.len()) {
         text.rules.iter_mut().for_each(|rule| bind_parameters(rule, &text.parameters));
     }

@@ -2,7 +2,7 @@
 
 use logos::{FilterResult, Lexer, Logos};
 
-use crate::problem::Span;
+use crate::{limits::MAX_QUERY_BYTES, problem::Span};
 
 /// Words such as `count` and `band` are names here, so that a column or a relation may be called by them.
 #[derive(Logos, Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,7 +37,9 @@ pub(super) struct Token<'t> {
 
 /// The last token is [`Kind::End`], and lies just after the one before it.
 pub(super) fn tokens(file: u32, text: &str) -> Vec<Token<'_>> {
-    let mut tokens = Vec::with_capacity(text.len() / 2 + 1);
+    // A long text may be mostly symbols or comments, so its tokens are counted first.
+    let count = if text.len() > MAX_QUERY_BYTES { token_spans(text).count() } else { text.len() / 2 };
+    let mut tokens = Vec::with_capacity(count + 1);
     tokens.extend(Kind::lexer(text).spanned().map(|(kind, bytes)| Token {
         kind: kind.unwrap_or(Kind::Stray),
         span: Span { file, start: bytes.start as u32, end: bytes.end as u32 },
@@ -46,6 +48,11 @@ pub(super) fn tokens(file: u32, text: &str) -> Vec<Token<'_>> {
     let end = tokens.last().map_or(0, |token| token.span.end);
     tokens.push(Token { kind: Kind::End, text: "", span: Span { file, start: end, end } });
     tokens
+}
+
+/// The bytes of each token.
+pub(crate) fn token_spans(text: &str) -> impl Iterator<Item = std::ops::Range<usize>> {
+    Kind::lexer(text).spanned().map(|(_, bytes)| bytes)
 }
 
 /// Takes the text up to the closing quote. A line that has none is stray.

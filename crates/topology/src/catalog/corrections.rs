@@ -40,9 +40,10 @@ struct Period {
 }
 
 impl Correction {
-    const ALL: [Correction; 3] = [Correction::NegatedRange, Correction::CountedRange, Correction::Expressions];
+    pub(crate) const ALL: [Correction; 3] =
+        [Correction::NegatedRange, Correction::CountedRange, Correction::Expressions];
 
-    fn applies_to(self, plan: &Plan) -> bool {
+    pub(crate) fn applies_to(self, plan: &Plan) -> bool {
         match self {
             Correction::NegatedRange => plan.negates_range,
             Correction::CountedRange => plan.counts_range,
@@ -57,7 +58,7 @@ impl Correction {
         };
         let mut programs = BTreeSet::new();
         for (&id, program) in &network.programs {
-            if self.applies_to(&program.plan) || program.inputs.iter().any(|(_, from)| is_behind(from, &programs)) {
+            if program.plan.has(self) || program.inputs.iter().any(|(_, from)| is_behind(from, &programs)) {
                 programs.insert(id);
             }
         }

@@ -22,7 +22,7 @@ impl Catalog {
         let (mut digest, mut upstream) = (Sha256::new(), BTreeSet::from([program]));
         while let Some(id) = upstream.pop_last() {
             let program = &network.programs[&id];
-            add(&mut digest, &(id, &program.plan, &program.inputs, program.workers));
+            add(&mut digest, &(id, program.plan.encoded(), &program.inputs, program.workers));
             for &Output { publisher, relation } in program.inputs.iter().flat_map(|(_, from)| from) {
                 match publisher {
                     Publisher::Program(input) => drop(upstream.insert(input)),

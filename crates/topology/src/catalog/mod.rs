@@ -57,6 +57,8 @@ use crate::{
 
 /// How many revisions may wait for the floor. Each has its text in the catalog, and its replaced programs have processes.
 const MAX_REVISIONS: usize = 256;
+/// How much their texts and packed plans may come to, as every node holds those. A rollback is taken up to twice that.
+const MAX_REPLACED_BYTES: usize = 32 << 20;
 /// Of how many revisions the outcome is remembered, for whoever has staged them and has yet to ask.
 const OUTCOMES_KEPT: usize = 32;
 
@@ -226,6 +228,12 @@ pub enum StageError {
     /// Too many revisions wait for the floor.
     #[error("{MAX_REVISIONS} revisions are within the retention; apply this one when the floor has passed the oldest")]
     TooMany,
+    /// Those that do are too large.
+    #[error(
+        "the replaced revisions within the retention come to more than {} MiB; apply this one when the floor has passed the oldest",
+        MAX_REPLACED_BYTES >> 20
+    )]
+    TooLarge,
     /// Stored rows would get another meaning.
     #[error("`{relation}` {why}")]
     Incompatible {
@@ -518,6 +526,10 @@ impl Catalog {
         }
         if self.revisions.len() >= MAX_REVISIONS {
             return Err(StageError::TooMany);
+        }
+        let is_rollback = self.previous_definition().is_some_and(|it| it.has_texts_of(&network.definition));
+        if self.replaced_bytes() > MAX_REPLACED_BYTES << usize::from(is_rollback) {
+            return Err(StageError::TooLarge);
         }
         let mut next = self.next();
         let network = Arc::new(next.past.number(self.network(), network)?);

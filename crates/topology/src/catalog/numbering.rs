@@ -122,9 +122,11 @@ impl SourceTable {
                 self.0.len() - 1
             });
             let known = &mut self.0[id].relations;
+            let names = known.iter().enumerate().filter_map(|(index, it)| Some((it.as_ref()?.name.clone(), index)));
+            let indexes = BTreeMap::from_iter(names.rev());
             for new in source.table().relations.into_iter().flatten() {
                 let refusal = |why| StageError::Incompatible { relation: format!("{}.{}", source.name, new.name), why };
-                match known.iter().flatten().find(|known| known.name == new.name) {
+                match indexes.get(&new.name).and_then(|&index| known[index].as_ref()) {
                     Some(known) => new.extends(known).map_err(refusal)?,
                     None => known.push(Some(new)),
                 }
@@ -162,10 +164,10 @@ impl SourceTable {
         let source = |(KnownSource { name, relations, .. }, &count): (&KnownSource, &usize)| {
             let checked = checked.source_named(name).map(|id| &checked.sources[id.0]);
             let (mut all, mut keys, mut removed_relations) = (Vec::new(), BTreeMap::new(), BTreeSet::new());
-            let mut defaults = BTreeMap::new();
+            let (mut defaults, indexes) = (BTreeMap::new(), checked.map(Source::indexes).unwrap_or_default());
             for (index, known) in relations[..count].iter().enumerate() {
                 let known = known.clone().unwrap_or_default();
-                let declared = checked.and_then(|source| Some((source, source.relation_named(&known.name)?)));
+                let declared = checked.zip(indexes.get(&*known.name).copied());
                 let (relation, values) = match declared {
                     Some((source, own)) => (source.relations[own].clone(), source.defaults_of(own).to_vec()),
                     None => {
@@ -241,8 +243,9 @@ pub(super) fn continue_from(present: &Network, checked: &Network, table: &Source
         let same = earlier.programs.get(&program.name).filter(|id| present.programs[id].is_same_version(program));
         same.copied().unwrap_or_else(|| ProgramId(fresh(&mut next.program)))
     };
+    let continued_by = present.views.continuations();
     let view_ids = |view: &View| {
-        let mut ids = present.views.continued_by(view);
+        let mut ids = continued_by(view);
         ids.entry(view.columns.len()).or_insert_with(|| ViewId(fresh(&mut next.view)));
         ids
     };
@@ -262,13 +265,14 @@ fn renumber(
     let mut network = Network { sources, programs: BTreeMap::new(), views: Views::default(), ..checked.clone() };
     let source_id = |source: &Source| network.source_named(&source.name).expect("the table has every source");
     let source_ids = Vec::from_iter(checked.sources.iter().map(source_id));
+    let indexes = Vec::from_iter(network.sources.iter().map(Source::indexes));
     let translate = |outputs: &mut Vec<Output>, program_ids: &BTreeMap<ProgramId, ProgramId>| {
         for Output { publisher, relation } in outputs.iter_mut() {
             match publisher {
                 Publisher::Source(source) => {
                     let name = &checked.sources[source.0].relations[*relation].name;
                     *source = source_ids[source.0];
-                    *relation = network.sources[source.0].relation_named(name).expect("and every relation");
+                    *relation = *indexes[source.0].get(&**name).expect("and every relation");
                 }
                 Publisher::Program(program) => *program = program_ids[program],
                 Publisher::Cuts | Publisher::Registry => {}

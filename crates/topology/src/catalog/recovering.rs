@@ -96,8 +96,9 @@ impl Catalog {
         let staged = self.staged.as_ref().map(|staged| &staged.revision.network);
         let mut open = checked.sources.iter().filter(|source| source.is_open_to_tenants);
         let opened = open.find(|source| {
+            let indexes = source.indexes();
             let has_closed = |own: &Source| {
-                let is_named = |&index: &usize| source.relation_named(&own.relations[index].name).is_some();
+                let is_named = |&index: &usize| indexes.contains_key(&*own.relations[index].name);
                 !own.is_open_to_tenants || own.is_removed || own.removed_relations.iter().any(is_named)
             };
             let mut known = [self.network()].into_iter().chain(staged);

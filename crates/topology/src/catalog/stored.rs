@@ -136,7 +136,7 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::{Cut, Epoch, Layout, PackedCatalog, Placement, Revision, StageOptions};
+    use crate::{Cut, Epoch, Layout, PackedCatalog, Placement, Revision, StageError, StageOptions};
 
     #[test]
     fn revisions_that_leave_a_file_alone_neither_store_nor_pack_nor_hold_it_again() {
@@ -169,6 +169,50 @@ mod tests {
                 assert!(Arc::ptr_eq(&plan(revision), &plan(&read.revisions[0])));
             }
         }
+    }
+
+    fn with_rules(rules: &str) -> Network {
+        let text = "sources.s.schema = 's.dl'\nprograms.p.rules = 'p.dl'\nviews.r.from = 'p.r'";
+        let rules = format!(".decl r(x: number) .output r {rules}");
+        Network::check(&Definition::new(text, [("s.dl", ".decl r(x: number)"), ("p.dl", &rules)])).unwrap()
+    }
+
+    fn apply(catalog: &Catalog, network: &Network) -> Result<Catalog, StageError> {
+        let options = StageOptions { breaks_queries: false, drops_facts: false, timeout: Duration::MAX };
+        let at = (Epoch { began: 1, nonce: 1 }, Cut(catalog.version + 1));
+        Ok(catalog.stage(network, at, options)?.commit().record_cut(at))
+    }
+
+    fn first() -> Catalog {
+        let layout = Layout::plan(&with_rules(""), &Placement::default()).unwrap();
+        Arc::unwrap_or_clone(Catalog::first(with_rules(""), layout))
+    }
+
+    #[test]
+    fn no_step_of_a_catalog_unpacks_a_plan() {
+        let earlier = apply(&first(), &with_rules("r(1).")).unwrap();
+        let catalog = apply(&earlier, &with_rules("r(2).")).unwrap();
+        let decoded = Catalog::decode(&catalog.encode(), None).unwrap();
+        let mut unpacked = PackedCatalog::new(&catalog).unpack().unwrap();
+        unpacked.share_with(&earlier);
+        for read in [catalog, decoded, unpacked] {
+            assert!(read.continues(&earlier) && read.collect(read.present().in_force_at.unwrap()).is_some());
+            let mut programs = read.revisions.iter().flat_map(|revision| &revision.network.programs);
+            assert!(programs.clone().all(|(_, program)| !program.plan.is_unpacked()));
+            assert!(programs.all(|(_, program)| {
+                postcard::to_stdvec(&program.plan.encoded()) == postcard::to_stdvec(&**program.plan)
+            }));
+        }
+    }
+
+    #[test]
+    fn large_replaced_revisions_admit_only_a_rollback_until_the_floor_has_passed_them() {
+        let large = |n: u32| with_rules(&format!("r({n}). // {}", "x".repeat(12 << 20)));
+        let full = (1..=4).fold(first(), |catalog, n| apply(&catalog, &large(n)).unwrap());
+        assert_eq!(apply(&full, &with_rules("r(5).")).err(), Some(StageError::TooLarge));
+        assert!(apply(&full, &large(3)).is_ok());
+        let collected = full.collect(full.revisions[2].in_force_at.unwrap()).unwrap();
+        assert!(apply(&collected, &with_rules("r(5).")).is_ok());
     }
 
     #[test]

@@ -14,7 +14,7 @@ use self::negated_range::Negation;
 use super::{Aggregate, Atom, Expression, Form, Literal, Purpose, Ranges, declarations::Declarations};
 use crate::{
     ambiguity,
-    limits::{Budget, Limits},
+    limits::{Budget, Limits, SYMBOL_BYTES_PER_TERM},
     problem::{Problem, Report, Span, counted},
     syntax::{self, Condition, Formula, Name, Summary},
 };
@@ -114,6 +114,7 @@ pub(super) fn draft<'t>(
         return Err(too_long(declarations.role.limits(), head.span));
     }
     budget.spend(literals, terms + literals, head.span)?;
+    budget.hold(1 + 2 * literals + terms, head.span)?;
     Ok((!failed).then_some(Draft { head, body, names, parameters }))
 }
 
@@ -273,7 +274,12 @@ impl<'t> Expander<'_, 't, '_> {
             }
             syntax::Form::Wildcard => Form::Variable(self.fresh("_", span)),
             syntax::Form::Now => return Err(time::misplaced(span)),
-            syntax::Form::Constant(constant) => Form::Constant(constant.clone()),
+            syntax::Form::Constant(constant) => {
+                if let Constant::Symbol(text) = constant {
+                    self.budget.hold(text.len() / SYMBOL_BYTES_PER_TERM, span)?;
+                }
+                Form::Constant(constant.clone())
+            }
             syntax::Form::Apply(Functor::Coalesce, arguments) if self.declarations.ranges == Ranges::Whole => {
                 self.coalesce(&arguments[0], &arguments[1])?
             }

@@ -324,7 +324,7 @@ async fn catalog_from(app: &AppState, version: u64) -> Result<Arc<Catalog>, Refu
 
 fn refusal(error: StageError) -> Refusal {
     let code = match error {
-        StageError::Busy(_) | StageError::TooMany => ErrorCode::RevisionConflict,
+        StageError::Busy(_) | StageError::TooMany | StageError::TooLarge => ErrorCode::RevisionConflict,
         StageError::Incompatible { .. } | StageError::Placement(_) => ErrorCode::BadNetwork,
     };
     Refusal::new(code, error.to_string())
