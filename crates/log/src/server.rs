@@ -321,7 +321,7 @@ impl LogServer {
         self.peers.tick(io)?;
         self.announce_waiting(io);
         self.follow_peers(io.now())?;
-        let is_hard_to_reach = self.review_reach(io.now());
+        let is_hard_to_reach = self.review_reach(io);
         let ticking = self.review_sleep(io.now());
         self.compare_rows(io, &ticking)?;
         self.review_throttles(io.now());

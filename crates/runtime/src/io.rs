@@ -155,6 +155,11 @@ pub trait Transport {
     /// How many bytes are queued on a link. The queue has no limit of its own: each protocol keeps it short.
     fn unsent(&self, link: Link) -> usize;
 
+    /// How many bytes have come of a message that is not whole yet, on a link that has its connection to itself.
+    fn arriving(&self, _link: Link) -> usize {
+        0
+    }
+
     /// When a large message last came on any link that shares this one's connection. Such messages take turns.
     fn last_turn(&self, link: Link) -> Option<Instant>;
 

@@ -50,10 +50,14 @@ impl Plan<'_> {
                 (Some(id), mates.map(|mate| self.host_of(mate)).collect())
             }
         };
-        let spread_of = |set: &[NodeId]| self.spread(set.iter().map(|&id| self.host_of(id)));
+        let hosts_of = |set: &[NodeId]| BTreeSet::from_iter(set.iter().map(|&id| self.host_of(id)));
         let least_spread = match server {
-            Some(id) => spread_of(&layout.set_of(id)),
-            None => layout.log_sets().iter().map(|set| spread_of(set)).max().unwrap_or(0),
+            Some(id) => self.spread(hosts_of(&layout.set_of(id)).into_iter()),
+            // A server that is being drained may be waiting for another host, so it counts while there is one.
+            None => {
+                let most = layout.log_sets().iter().map(|set| hosts_of(set).len()).max().unwrap_or(0);
+                most.min(self.spread(0..layout.hosts.len()))
+            }
         };
         let yet_to_place = 2 - mates.len();
         let own = server.map(|id| self.host_of(id));

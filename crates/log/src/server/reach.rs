@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cutwater_protocol::log::envelope::BEAT;
-use cutwater_runtime::{Instant, NodeId};
+use cutwater_runtime::{Instant, Io, Link, NodeId};
 use cutwater_topology::NodeKind;
 
 use super::LogServer;
@@ -21,6 +21,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub(super) struct Reach {
     /// When each gateway was last heard.
     heard: BTreeMap<NodeId, Instant>,
+    /// How much had come at the last tick of each message that was not whole. A gateway's beats wait behind that.
+    arriving: BTreeMap<Link, usize>,
     /// The mate that is to take over, and since when.
     successor: Option<(NodeId, Instant)>,
 }
@@ -40,9 +42,21 @@ impl LogServer {
         }
     }
 
+    fn hear_long_messages(&mut self, io: &dyn Io) {
+        let arriving = self.clients.keys().map(|&link| (link, io.arriving(link))).filter(|&(_, bytes)| bytes > 0);
+        let before = std::mem::take(&mut self.reach.arriving);
+        for (link, bytes) in Vec::from_iter(arriving) {
+            if before.get(&link) != Some(&bytes) {
+                self.hear_client(io.now(), link.peer);
+            }
+            self.reach.arriving.insert(link, bytes);
+        }
+    }
+
     /// At a tick: gives way if that is due. Returns whether more gateways reach a mate.
-    pub(super) fn review_reach(&mut self, now: Instant) -> bool {
-        let slack = self.catalog.layout.slack;
+    pub(super) fn review_reach(&mut self, io: &dyn Io) -> bool {
+        let (now, slack) = (io.now(), self.catalog.layout.slack);
+        self.hear_long_messages(io);
         self.reach.heard.retain(|_, at| now - *at < BEAT * MISSED_BEATS + slack);
         // One that is leaving has to be relieved, however well it is reached.
         let mates =

@@ -251,6 +251,11 @@ impl Connection {
         Ok(())
     }
 
+    /// How much it has of the next message.
+    pub(super) fn arriving(&self) -> usize {
+        self.incoming.len() + self.decrypted.len()
+    }
+
     fn advance_handshake(
         &mut self,
         credentials: &Credentials,

@@ -211,6 +211,10 @@ impl Links {
         self.connections.get(&link.serial).map_or(0, Connection::unsent)
     }
 
+    pub(super) fn arriving(&self, link: Link) -> usize {
+        self.connections.get(&link.serial).map_or(0, Connection::arriving)
+    }
+
     pub(super) fn close(&mut self, link: Link) {
         self.connections.remove(&link.serial);
         self.events.retain(|&(other, _)| other != link);

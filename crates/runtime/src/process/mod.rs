@@ -307,6 +307,10 @@ impl Transport for Process {
         self.channels.unsent(link) + self.channels.connection(link).map_or(0, |link| self.links.unsent(link))
     }
 
+    fn arriving(&self, link: Link) -> usize {
+        self.links.arriving(link)
+    }
+
     fn last_turn(&self, link: Link) -> Option<Instant> {
         self.channels.last_turn(link)
     }

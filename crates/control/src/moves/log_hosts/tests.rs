@@ -84,6 +84,8 @@ fn a_new_set_is_on_as_many_hosts_as_the_others_are() {
     check(&["a02", "b1", "c dead"], true, "[0, 1]");
     check(&["a02", "b1", "c no-logs"], true, "[0, 1]");
     check(&["a02", "b1", "c full"], true, "h2 has too little room");
+    check(&["a0", "b1", "c2 drained", "c dead"], true, "h3 is silent");
+    check(&["a0", "b1", "c2 drained"], true, "[0, 1]");
     check(&["a0", "b1", "c2 dead"], true, "h2 is silent");
     check(&["a0", "b1", "c2 no-logs"], true, "add a host");
 }

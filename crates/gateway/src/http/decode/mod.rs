@@ -87,7 +87,7 @@ pub(crate) fn parse(
         return Err(Refusal::at_limit(ErrorCode::BodyTooLarge, "body_bytes", detail));
     }
     let write = write.and_then(|write| json.end().map(|()| write)).map_err(|error| refuse(&error))?;
-    if body.len() > network.limits.row_bytes {
+    if write.batch.size() > network.limits.row_bytes {
         check_row_sizes(&write.batch, network.limits.row_bytes)?;
     }
     Ok(Write { batch: write.batch.for_source(source), ..write })
