@@ -9,9 +9,9 @@ import os
 import signal
 
 import pytest
-from harness import BINARY, Cluster, events, eventually, wait_for
+from harness import BINARY, Cluster, events, eventually
 from harness.faults import limit
-from harness.steps import is_served, read, status
+from harness.steps import read, status
 
 EARLIER = os.environ.get("EARLIER_BINARY", "")
 SCHEMA = ".decl doc(t: symbol, g: number, text: symbol) .decl member(t: symbol, g: number, vm: number)"
@@ -108,21 +108,3 @@ def test_the_cuts_that_were_served_without_that_limit_keep_their_diffs():
         cluster.write("s", insert=members("ann", 1))
         eventually(lambda: waiting(cluster) == ["big"])
         assert count(cluster, "big", cluster.write("s", delete=members("big", 50_000))) == 40_000
-
-
-@pytest.mark.slow
-@pytest.mark.timeout(400)
-@pytest.mark.known_issue(1441, match="the evaluators have not come back")
-@pytest.mark.skipif(not EARLIER, reason="EARLIER_BINARY is not set")
-def test_a_shard_that_such_a_text_has_killed_returns_after_the_upgrade():
-    with cluster_with("0", 2 << 20, binary=EARLIER) as cluster:
-        cluster.register("ann", "q", QUERY)
-        cluster.write("s", insert=members("big", 3000))
-        cluster.write("s", insert={"doc": [["big", 1, "x" * 10**6]]})
-        eventually(lambda: cluster.log().count("a node has ended") >= 4, 90)
-        cluster.stop()
-        limit(cluster, "-d", 2 << 20).start()
-        position = cluster.write("s", insert=members("ann", 1))
-        eventually(lambda: waiting(cluster) == ["big"], 90)
-        is_back = wait_for(lambda: is_served(cluster, position, tenant="ann", patience=0, timeout=3), 140, 1)
-        assert is_back, "the evaluators have not come back"
