@@ -330,6 +330,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Hosts for log servers](hosts-for-log-servers.md)
 - [Cursors name their cluster's predecessors](cursors-name-their-predecessors.md)
 - [The dearest inputs of each route](dearest-inputs.md)
+- [A network keeps its plans packed](packed-plans.md)
 
 ## Bugs
 

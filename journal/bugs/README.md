@@ -682,7 +682,9 @@ Each entry says how the bug showed, who found it, what caused it, how it was fix
 - [Bug 1331: a malformed write killed its gateway](bug-1331-a-malformed-write-killed-its-gateway.md)
 - [Bug 1332: a write that could never fit was told to try again](bug-1332-a-write-that-could-never-fit-was-told-to-retry.md)
 - [Bug 1333: batches with `meta` killed their gateway](bug-1333-batches-with-meta-killed-their-gateway.md)
+- [Bug 1334: every node held the plans of all revisions](bug-1334-every-node-held-the-plans-of-all-revisions.md)
 - [Bug 1335: each name in a view was a whole tenant](bug-1335-each-name-was-a-whole-tenant.md)
+- [Bug 1336: a network within the limits killed the gateway that checked it](bug-1336-a-network-within-the-limits-killed-a-gateway.md)
 - [Bug 1337: backups side by side killed a source's leader](bug-1337-backups-side-by-side-killed-a-leader.md)
 - [Bug 1350: a replaced cluster's sink took its target back](bug-1350-a-replaced-clusters-sink-took-its-target-back.md)
 - [Bug 1351: the Go client leaked sockets at a paused gateway](bug-1351-go-leaked-sockets-at-a-paused-gateway.md)
@@ -701,3 +703,9 @@ Each entry says how the bug showed, who found it, what caused it, how it was fix
 - [Bug 1431: a backup paused for each idle source](bug-1431-a-backup-paused-for-each-idle-source.md)
 - [Bug 1432: a diff counted as held after a restore](bug-1432-a-diff-counted-as-held-after-a-restore.md)
 - [Bug 1433: two clusters take one target from each other](bug-1433-two-clusters-take-one-target-from-each-other.md)
+- [Bug 1440: an arena took a gigabyte of the `ulimit`](bug-1440-an-arena-took-a-gigabyte-of-the-ulimit.md)
+- [Bug 1441: a late start maps more and more (open)](bug-1441-a-late-start-maps-more-and-more.md)
+- [Bug 1460: a large write over a slow link deposed each leader](bug-1460-a-large-write-deposed-each-leader.md)
+- [Bug 1461: a source on the cut log's hosts has no arbiter (open)](bug-1461-a-source-on-the-cut-logs-hosts-has-no-arbiter.md)
+- [Bug 1462: a scaling beside a drain put two replicas on one host](bug-1462-a-scaling-beside-a-drain-shared-a-host.md)
+- [Bug 1483: a small body got round the limit of a row](bug-1483-a-small-body-got-round-the-limit-of-a-row.md)

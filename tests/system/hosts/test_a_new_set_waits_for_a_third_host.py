@@ -7,7 +7,7 @@ import time
 
 import pytest
 from harness import eventually, wait_for
-from harness.hosts import QUICK, Hosts
+from harness.hosts import Hosts
 from harness.steps import status
 
 
