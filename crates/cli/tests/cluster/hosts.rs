@@ -89,9 +89,11 @@ fn a_cluster_moves_to_other_hosts_whole_while_clients_that_knew_only_the_first_g
         has_two_copies(status) && status.hosts.iter().filter(|host| host.nodes > 0).count() == 4
     });
 
-    assert!(under_load(&model, &mut subscriber, cluster.command(&["drain", FIRST])).contains("log-2"));
+    // Two of the three log servers may have left it by themselves, to be further from their mates.
+    let moved = under_load(&model, &mut subscriber, cluster.command(&["drain", FIRST]));
     // A second run knows what has left the host, and so what to wait for.
-    assert!(printed(&mut cluster.command(&["drain", FIRST, "--data", JOINING[0]])).contains("log-2"));
+    let again = printed(&mut cluster.command(&["drain", FIRST, "--data", JOINING[0]]));
+    assert!(["log-0", "log-1", "log-2"].iter().any(|it| moved.contains(it) && again.contains(it)), "{moved} {again}");
     assert!(cluster.nodes().is_empty() && cluster.path("data/nodes/log-0").exists());
     cluster.stop(rustix::process::Signal::KILL);
     for host in JOINING {
