@@ -103,9 +103,9 @@ impl Network {
     /// Finds more columns for the programs that are open to that.
     fn add_tenant_columns(&mut self, prefilters: Prefilters, is_open: impl Fn(&Program) -> bool) {
         let open = BTreeSet::from_iter(self.programs.iter().filter(|(_, it)| is_open(it)).map(|(&id, _)| id));
-        let extend = |program: &mut Program, more: Preserved| {
+        let extend = |program: &mut Program, more: Preserved, is_due: bool| {
             let known = Preserved::from_iter(more.into_iter().chain(program.tenant_columns.clone()));
-            if known != program.tenant_columns
+            if (is_due || known != program.tenant_columns)
                 && let Ok(columns) = tenant_columns(&program.plan, known, prefilters)
             {
                 program.tenant_columns = columns;
@@ -115,13 +115,14 @@ impl Network {
         wanted.add(self.views.values().flat_map(View::reads));
         for (id, program) in self.programs.iter_mut().rev() {
             if let Some(more) = wanted.0.remove(id).filter(|_| open.contains(id)) {
-                extend(program, more);
+                // The same columns may now lead to an input whose tenant only a prefilter drops.
+                extend(program, more, prefilters == Prefilters::MayDrop);
             }
             wanted.add(program.reads());
         }
         for id in open {
             let offered = self.offered_columns(&self.programs[&id]).collect();
-            self.programs.entry(id).and_modify(|program| extend(program, offered));
+            self.programs.entry(id).and_modify(|program| extend(program, offered, false));
         }
     }
 
