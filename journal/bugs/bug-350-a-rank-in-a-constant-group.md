@@ -28,6 +28,6 @@ It adds no index and no search of a view. Its code is free, as that which finds 
 With free code it takes no more than the pairs at any of these sizes.
 
 **The cost.** A change of the first k reads the group, as any change did before. Such queries no longer share a plan. A group has up to k + 1 more rows.
-If the group has a variable beside its constant, each value of that with under about nine rows takes more memory than its pairs did.
+A group with a variable beside its constant is still paired ([1500](bug-1500-a-group-with-a-constant-and-a-variable-is-paired.md)).
 
 **The tests.** `tests/system/language/test_the_first_k_of_a_group_that_a_constant_names_are_cheap.py`, `tests/system/quotas/test_many_small_ranks_fit.py`, and three in `crates/engine/tests/delta/intervals.rs`.

@@ -23,8 +23,10 @@ impl Lowering<'_> {
         let context = &[context, is_needed.as_slice()].concat()[..];
         let mut body = self.body(&aggregate.body, context)?;
         let rank = self.rank(aggregate, &body, context);
-        let (modest, rank) =
-            if rank.as_ref().is_some_and(|it| self.is_modest(it, context)) { (rank, None) } else { (None, rank) };
+        let (modest, rank) = match rank {
+            Some(rank) if self.is_hidden(&rank) => (Some(rank).filter(|it| self.is_modest(it, context)), None),
+            rank => (None, rank),
+        };
         let mut literals = rank.map(|rank| self.confine_rank(rank, &mut body)).unwrap_or_default();
         let context = &[context, &literals].concat();
         let target = match expression(&aggregate.target) {

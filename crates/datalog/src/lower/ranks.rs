@@ -97,9 +97,14 @@ impl Lowering<'_> {
         literals
     }
 
-    /// Whether a rank is to be confined by its demand alone.
+    /// Whether a rank is one that the query's template hides, and so may take no more than its pairs.
+    pub(super) fn is_hidden(&self, rank: &Rank) -> bool {
+        self.has_modest_ranks && rank.group.has_constant()
+    }
+
+    /// Whether that can be confined by its demand alone. It takes memory for each group, and those of a variable may be many and tiny.
     pub(super) fn is_modest(&self, rank: &Rank, outside: &[Literal]) -> bool {
-        self.has_modest_ranks && rank.group.has_constant() && !outside.iter().any(|it| self.is_recursive(it))
+        rank.group.variables().next().is_none() && !outside.iter().any(|it| self.is_recursive(it))
     }
 
     /// Puts the best numbers of a demand in its place, and gives the literals that confine the ranked number to those. Each better

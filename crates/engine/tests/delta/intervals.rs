@@ -144,11 +144,27 @@ fn such_a_rank_takes_no_more_memory_than_its_pairs_however_few_those_are() {
 }
 
 #[test]
+fn nor_does_one_in_many_small_groups_or_beside_a_recursion() {
+    for body in [
+        "wide(0, x, s, _, _, _), count : { wide(COUNTED, x, t, _, _, _), t > s } < 3",
+        "answer(y), wide(0, x, s, y, _, _), count : { wide(COUNTED, _, t, _, _, _), t > s } < 3",
+    ] {
+        let [ranked, paired] = ["0", "1"].map(|counted| {
+            let rules = format!("answer(x) :- step(x, _). answer(x) :- {}.", body.replace("COUNTED", counted));
+            let mut tenant = tenant_with(Budget::default(), "s: number", &rules);
+            write(&mut tenant, 3, (0..400).map(|n| format!("+{},{},0,0,0,0", n % 2, n / 2)));
+            (tenant.usage().rows, tenant.usage().bytes)
+        });
+        assert!(ranked.0 <= paired.0 && ranked.1 <= paired.1, "{body}: {ranked:?}, and its pairs {paired:?}");
+    }
+}
+
+#[test]
 fn such_a_rank_agrees_with_the_reference() {
     let bodies = [
         "count : { wide(0, _, _, t, _, _), t > s } < 3",
-        "count : { wide(0, g, _, t, _, _), t <= s } <= 2",
-        "r = count : { wide(0, g, _, t, _, _), s <= t }, r = 2, x != 1",
+        "count : { wide(0, _, _, t, _, _), t <= s } <= 2",
+        "r = count : { wide(0, _, _, t, _, _), s <= t }, r = 2, x != 1",
         "step(x, g), count : { wide(0, _, _, t, _, _), t < s } = 0",
         "!step(x, g), count : { wide(0, g, _, t, _, _), t > s } < 2, count : { wide(0, _, _, t, _, _), t < s } < 9",
     ];
