@@ -154,6 +154,25 @@ fn so_does_that_of_a_read(body: &str) {
     assert!(many <= 12 * few, "{few} and {many}");
 }
 
+/// With `x` in its answer it stops at the first element that fits, and so has a part of the table. With `y` it needs them all.
+#[test_case("x", 40)]
+#[test_case("y", 100)]
+fn a_read_finds_the_elements_that_fit_in_any_order(head: &str, rows: usize) {
+    let body = r#"y = json_number(json_each(d, "/list"), "/n"), x = y % 40"#;
+    let text = format!(".param t: symbol {ANSWER} answer(t, {head}) :- item(t, x, s), page(t, a, d), {body}.");
+    for seed in 0..20 {
+        let (mut tenant, mut items) = (tenant_of(&text, &Both::new(body).plan), addresses(43));
+        items.extend((0..43).map(|n| (n, "again".to_owned())));
+        fastrand::Rng::with_seed(seed).shuffle(&mut items);
+        [one_page(100), items]
+            .iter()
+            .enumerate()
+            .for_each(|(view, rows)| tenant.change(view, &list(Sign::Insert, rows)));
+        commit(&mut tenant);
+        assert_eq!(reads::read(&tenant, &["t".into()], 0).unwrap().0.len(), rows, "seed {seed}");
+    }
+}
+
 /// A query would record a read of the third view for each pair.
 #[test]
 fn a_third_atom_does_not_make_a_program_pair_pages_with_rows() {

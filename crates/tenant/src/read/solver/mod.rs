@@ -324,10 +324,12 @@ impl<'t> Solver<'t> {
     }
 
     fn enumerate(&mut self, place: Place<'t>, range: &Range, bindings: &mut Bindings) -> Solved<bool> {
-        let (mut is_derived, all) = (false, self.steps(range, bindings)?);
-        let are_many = all.as_ref().is_some_and(|all| all.remaining() > FEW_MEMBERS);
-        let found = if are_many { self.find_members(place, range, bindings)? } else { None };
-        for number in all.filter(|_| found.is_none()).into_iter().flatten().chain(found.into_iter().flatten()) {
+        let Some(mut all) = self.steps(range, bindings)? else { return Ok(false) };
+        let (mut is_derived, are_many) = (false, all.remaining() > FEW_MEMBERS);
+        let mut search = if are_many { self.find_members(place, (range, &all), bindings)? } else { None };
+        while let Some(number) =
+            search.as_mut().map_or_else(|| Ok(all.next()), |it| self.next_member(it, range, bindings))?
+        {
             self.spend(1)?;
             bindings[range.variable.0] = Some(Word::Number(number));
             is_derived |= self.solve(Place { step: place.step + 1, ..place }, bindings)?;
