@@ -11,9 +11,10 @@ Their work and memory were nobody's, so one tenant could fail a program for all 
 | **follow the copied values back to a table with tenants** | Chosen. The plan stays as it is, and no index is kept. |
 
 Of the last three, only the chosen one was built. `plan/src/shared.rs` finds which columns are copied from which. A sampled row is a *claim*, and one pass over the demanding tables settles many (`engine/src/eval/claims.rs`).
+A tenant must have a fitting row in each table that the demand joins on the tenant ([1470](bugs/bug-1470-a-group-from-two-atoms-was-blamed-on-bystanders.md)).
 For memory that is done once a step has failed. For work it is done whenever the claims come to 16 units for each row of those tables. Until then they count towards a [permit](permits.md) as if they were one tenant's.
 
 Tenants that demand the same row pay equal parts. Charged in full, thousands who share one long but lawful group would each be set aside in turn.
 
-**Where nothing is copied.** A computed demand, as with `x = y + 1`, is split so that a table has the tenant beside the group. If the group comes only from a common relation, or is computed within another aggregate, the tenants that have just written share the charge, or else all.
+**Where nothing is copied.** A computed demand, as with `x = y + 1`, is split so that a table has the tenant beside the group. If the group comes only from a common relation, or is computed within another aggregate or a recursion, the tenants that have just written share the charge, or else all.
 That may name a bystander first, who returns by its trial. As ever, a wrong guess costs a load and never a wrong row.

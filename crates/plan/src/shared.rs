@@ -14,9 +14,12 @@ use crate::{
 /// No more demanders of one relation are followed than this.
 const MOST_DEMANDERS: usize = 8;
 
-/// A relation with a tenant's column, whose rows demand those of a shared one.
+/// The relations that one rule joins on the tenant. A tenant that demands a shared row has a row in each. The first has most of its values.
+pub type Demander = Vec<Origin>;
+
+/// A relation with a tenant's column, from which values of a shared one are copied.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Demander {
+pub struct Origin {
     /// Which it is.
     pub relation: RelationId,
     /// Some columns of the shared relation, each with the column of this one from which it is copied.
@@ -42,26 +45,38 @@ pub fn shared(plan: &Plan, tenants: &Preserved) -> Shared {
             }
         }
     }
-    // One from which nothing is copied would have every tenant demand every row.
-    for demanders in shared.values_mut().filter(|it| it.iter().any(|it| !it.columns.is_empty())) {
-        demanders.retain(|it| !it.columns.is_empty());
-    }
     shared
 }
 
-/// Those of the atom through which most columns of a rule's head are copied.
+/// How many columns are copied from its relations.
+fn copied(demander: &Demander) -> usize {
+    BTreeSet::from_iter(demander.iter().flat_map(|it| it.columns.keys())).len()
+}
+
+/// Those of the atom through which most columns of a rule's head are copied. If that is none, those of all.
 fn demanders_of_head(rule: &Rule, tenants: &Preserved, shared: &Shared) -> Vec<Demander> {
-    let through = |atom: &Atom| {
-        let itself =
-            || Demander { relation: atom.relation, columns: (0..atom.terms.len()).map(|it| (it, it)).collect() };
-        let own = tenants.contains_key(&atom.relation).then(itself);
+    let atoms = rule.body.iter().filter_map(|it| if let Literal::Present(atom) = it { Some(atom) } else { None });
+    let tenant = |atom: &Atom| tenants.get(&atom.relation).map(|&column| atom.terms[column].clone());
+    let in_head = |atom: &Atom, origin: &Origin| {
         let in_head = |(&column, &origin): (&usize, &usize)| {
             let is_copy = |term: &Term| matches!(term, Term::Variable(_)) && *term == atom.terms[column];
             Some((rule.head.terms.iter().position(is_copy)?, origin))
         };
-        let demanders = own.iter().chain(shared.get(&atom.relation).into_iter().flatten());
-        Vec::from_iter(demanders.map(|it| Demander { columns: it.columns.iter().filter_map(in_head).collect(), ..*it }))
+        Origin { columns: origin.columns.iter().filter_map(in_head).collect(), ..*origin }
     };
-    let atoms = rule.body.iter().filter_map(|it| if let Literal::Present(atom) = it { Some(atom) } else { None });
-    atoms.map(through).max_by_key(|found| found.iter().map(|it| it.columns.len()).max()).unwrap_or_default()
+    let itself = |atom: &Atom| {
+        in_head(atom, &Origin { relation: atom.relation, columns: (0..atom.terms.len()).map(|it| (it, it)).collect() })
+    };
+    let through = |atom: &Atom| {
+        let own = tenant(atom).map(|term| {
+            let is_joined = |it: &&Atom| *it != atom && term != Term::Any && tenant(it).as_ref() == Some(&term);
+            [itself(atom)].into_iter().chain(atoms.clone().filter(is_joined).map(itself)).collect()
+        });
+        let further = shared.get(&atom.relation).into_iter().flatten();
+        Vec::from_iter(own.into_iter().chain(further.map(|it| it.iter().map(|it| in_head(atom, it)).collect())))
+    };
+    let most = |found: &Vec<Demander>| found.iter().map(|it| (copied(it), it[0].columns.len())).max();
+    let found = atoms.clone().map(through);
+    let best = found.clone().max_by_key(most).filter(|best| best.iter().any(|it| copied(it) > 0));
+    best.unwrap_or_else(|| found.flatten().collect())
 }

@@ -29,52 +29,91 @@ pub struct DemandingTable {
     pub columns: BTreeMap<usize, usize>,
 }
 
-/// The demanding tables of each shared relation.
+/// The [demanders](cutwater_plan::shared::Demander) of each shared relation.
 #[derive(Default)]
-pub struct Demanders(pub BTreeMap<RelationId, Vec<DemandingTable>>);
+pub struct Demanders(pub BTreeMap<RelationId, Vec<Vec<DemandingTable>>>);
 
 impl Demanders {
     /// About how many rows it takes to settle any claims.
     pub fn rows(&self, tables: &[Table]) -> usize {
-        self.0.values().flatten().map(|it| tables[it.table as usize].held()).sum()
+        self.0.values().flatten().flatten().map(|it| tables[it.table as usize].held()).sum()
     }
 
     /// The symbols of the tenants of each claim.
     pub fn settle(&self, claims: &[&Claim], tables: &[Table]) -> Vec<BTreeSet<u32>> {
-        // By demanding table and the columns that are compared, the places of the claims with each key.
-        let mut searches = BTreeMap::<_, HashMap<Vec<u32>, Vec<usize>>>::new();
-        for (at, claim) in claims.iter().enumerate() {
-            for demanding in self.0.get(&claim.relation).into_iter().flatten() {
-                let known =
-                    demanding.columns.iter().filter_map(|(own, &column)| Some((column, claim.values.get(own)?)));
-                let (columns, key): (Vec<_>, Vec<_>) = known.unzip();
-                let search = searches.entry((demanding.table, demanding.tenant_column, columns)).or_default();
-                search.entry(key.into_iter().flatten().copied().collect()).or_default().push(at);
-            }
+        let mut owners = BTreeMap::<Search, HashMap<Vec<u32>, BTreeSet<u32>>>::new();
+        for (search, key) in claims.iter().flat_map(|claim| self.searches(claim, tables)).flatten() {
+            owners.entry(search).or_default().entry(key).or_default();
         }
-        let mut tenants = vec![BTreeSet::new(); claims.len()];
-        for ((table, tenant_column, columns), search) in searches {
-            let table = &tables[table as usize];
-            let offsets = Vec::from_iter(columns.into_iter().flat_map(|column| table.offsets(column)));
-            // Where no value tells the tenants apart, those that have just written are the likeliest.
-            let only_touched = offsets.is_empty() && !table.touched().is_empty();
-            let (tenant_offset, mut key) = (table.offsets(tenant_column).start, Vec::new());
-            let mut found = BTreeMap::<usize, (&[usize], BTreeSet<u32>)>::new();
-            for row in table.ids().filter(|&row| !only_touched || table.is_touched(row)) {
+        for (Search { table, tenant_column, columns, only_touched }, owners) in &mut owners {
+            let table = &tables[*table as usize];
+            let offsets = Vec::from_iter(columns.iter().flat_map(|&column| table.offsets(column)));
+            let (tenant_offset, mut key) = (table.offsets(*tenant_column).start, Vec::new());
+            for row in table.ids().filter(|&row| !*only_touched || table.is_touched(row)) {
                 key.clear();
                 key.extend(table.key(row, &offsets));
-                if let Some(places) = search.get(&key) {
-                    found
-                        .entry(places[0])
-                        .or_insert((places, BTreeSet::new()))
-                        .1
-                        .insert(table.word(row, tenant_offset));
+                if let Some(tenants) = owners.get_mut(&key) {
+                    tenants.insert(table.word(row, tenant_offset));
                 }
             }
-            for (places, owners) in found.into_values() {
-                places.iter().for_each(|&at| tenants[at].extend(&owners));
-            }
         }
-        tenants
+        let in_all = |searches: Vec<(Search, Vec<u32>)>| {
+            let sets = Vec::from_iter(searches.iter().map(|(search, key)| &owners[search][key]));
+            let fewest = sets.iter().copied().min_by_key(|it| it.len()).into_iter().flatten().copied();
+            fewest.filter(move |tenant| sets.iter().all(|it| it.contains(tenant)))
+        };
+        let tenants = |claim: &&Claim| {
+            let by = |clue| self.searches(claim, tables).filter(move |it| Clue::of(it) == clue).flat_map(in_all);
+            let mut found =
+                [Clue::Values, Clue::Writes, Clue::Nothing].into_iter().map(|clue| BTreeSet::from_iter(by(clue)));
+            found.find(|it| !it.is_empty()).unwrap_or_default()
+        };
+        claims.iter().map(tenants).collect()
     }
+
+    /// For each demander of a claim, the searches that must all find a tenant, with their keys.
+    fn searches(&self, claim: &Claim, tables: &[Table]) -> impl Iterator<Item = Vec<(Search, Vec<u32>)>> {
+        let search = |&DemandingTable { table, tenant_column, ref columns }: &DemandingTable| {
+            let known = columns.iter().filter_map(|(own, &column)| Some((column, claim.values.get(own)?)));
+            let (columns, key): (Vec<_>, Vec<_>) = known.unzip();
+            let key = Vec::from_iter(key.into_iter().flatten().copied());
+            (Search { table, tenant_column, columns, only_touched: false }, key)
+        };
+        self.0.get(&claim.relation).into_iter().flatten().map(move |demander| {
+            let mut searches = Vec::from_iter(demander.iter().map(search));
+            // Where no value tells the tenants apart, those that have just written are the likeliest.
+            if Clue::of(&searches) == Clue::Nothing {
+                let written = searches.iter_mut().find(|(it, _)| !tables[it.table as usize].touched().is_empty());
+                written.into_iter().for_each(|(search, _)| search.only_touched = true);
+            }
+            searches
+        })
+    }
+}
+
+/// What a demander's tenants are found by. One counts only if those before it have found nobody.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Clue {
+    Values,
+    Writes,
+    Nothing,
+}
+
+impl Clue {
+    fn of(searches: &[(Search, Vec<u32>)]) -> Clue {
+        match searches {
+            _ if searches.iter().any(|(_, key)| !key.is_empty()) => Clue::Values,
+            _ if searches.iter().any(|(search, _)| search.only_touched) => Clue::Writes,
+            _ => Clue::Nothing,
+        }
+    }
+}
+
+/// A pass over a demanding table, which compares some of its columns.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Search {
+    table: TableId,
+    tenant_column: usize,
+    columns: Vec<usize>,
+    only_touched: bool,
 }

@@ -452,7 +452,7 @@ impl<'l, 'a, 'i> JoinWriter<'l, 'a, 'i> {
     fn claim_registers(&self) -> Option<BTreeMap<usize, Range<Register>>> {
         let head = &self.body.info.rule.head;
         let mut columns = BTreeMap::new();
-        for &column in self.planner.shared.get(&head.relation)?.iter().flat_map(|it| it.columns.keys()) {
+        for &column in self.planner.shared.get(&head.relation)?.iter().flatten().flat_map(|it| it.columns.keys()) {
             if let Term::Variable(variable) = head.terms[column] {
                 let Operand { register, kind } = self.variable(variable)?;
                 columns.insert(column, register..register + width(kind) as Register);

@@ -10,7 +10,7 @@ use std::{
 use cutwater_plan::{
     Literal, Plan, RelationId, Rule, Term,
     preserved::{Analysis, Prefilters, Preserved},
-    shared::{Demander, shared},
+    shared::{Demander, Origin, shared},
 };
 use cutwater_rows::Owner;
 use cutwater_store::table::Table;
@@ -63,7 +63,7 @@ fn new_column(rule: &Rule, columns: &Preserved) -> Option<(RelationId, usize)> {
 
 /// The tables in which the demanders of the shared relations are. An input may have several, each with some of its columns.
 pub(super) fn demanders(plan: &Plan, tenants: &Preserved, loaders: &[InputLoader]) -> Demanders {
-    let table = |Demander { relation, columns }: &Demander| {
+    let table = |Origin { relation, columns }: &Origin| {
         let tenant_column = tenants[relation];
         if !plan.relations[relation.0].input {
             return Some(DemandingTable { table: relation.0 as TableId, tenant_column, columns: columns.clone() });
@@ -75,7 +75,8 @@ pub(super) fn demanders(plan: &Plan, tenants: &Preserved, loaders: &[InputLoader
         });
         tables.max_by_key(|it| it.columns.len())
     };
-    Demanders(shared(plan, tenants).iter().map(|(&id, all)| (id, all.iter().filter_map(table).collect())).collect())
+    let tables = |demander: &Demander| demander.iter().filter_map(table).collect();
+    Demanders(shared(plan, tenants).iter().map(|(&id, all)| (id, all.iter().map(tables).collect())).collect())
 }
 
 /// Where the tenants are in a program's tables.
@@ -138,7 +139,8 @@ impl DeltaRules {
         let shape = self.derived.store.summaries.iter().find(|it| it.table == table).map(|it| &it.shape);
         let relation = RelationId(shape.map_or(table, |shape| shape.source) as usize);
         let place = |own| shape.map_or(Some(own), |shape| shape.columns.iter().position(|&it| it == own));
-        let columns = self.context.sampler.demanders.0.get(&relation)?.iter().flat_map(|it| it.columns.keys());
+        let columns =
+            self.context.sampler.demanders.0.get(&relation)?.iter().flatten().flat_map(|it| it.columns.keys());
         Some((relation, columns.filter_map(|&own| Some((own, place(own)?))).collect()))
     }
 

@@ -58,6 +58,27 @@ fn the_work_of_a_group_is_that_of_the_tenant_who_demands_it() {
     }
 }
 
+/// The others have either of its values, or the large one and no switch.
+#[test]
+fn that_tenant_has_a_row_in_each_atom_of_the_demand() {
+    let relations = ".decl small, large(t: symbol, x: number) .decl on(t: symbol)
+        small(t, x) :- o(t, x), x < 0. large(t, x) :- o(t, x), x > 99. on(t) :- o(t, -7).";
+    for (atoms, from) in [
+        ("large(t, y), small(t, x)", "x"),
+        ("small(t, x), large(t, y)", "x"),
+        ("large(t, y), on(t)", "0"),
+        ("on(t), large(t, y)", "0"),
+    ] {
+        let rules = format!("{relations} r(t, n) :- {atoms}, n = count : {{ i = range({from}, y), i band 1 = 2 }}.");
+        for threads in [1, 4] {
+            let (evaluator, input) = program(&rules, threads, Partition::WHOLE);
+            let others = (0..50).map(|n| format!("+t{n},{}", if n % 2 == 0 { "-7" } else { HUGE }));
+            let rows = others.chain([format!("+bob,{HUGE}"), "+bob,-7".into()]);
+            assert_eq!(load(with_turns(evaluator), input, rows).expect(atoms).tenants, only("bob"), "{atoms}");
+        }
+    }
+}
+
 #[test]
 fn the_runaways_that_a_load_runs_side_by_side_are_named_together() {
     let (evaluator, input) = program("r(t, 0) :- o(t, x), i = range(0, x), i band 1 = 2.", 4, Partition::WHOLE);
