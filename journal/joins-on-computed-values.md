@@ -29,13 +29,26 @@ A row or a binding that meets a malformed value is paired with everything, as be
 
 Both share 16 MiB and a quarter of the free memory, up to 1 GiB. When that is full, the join goes on as it would without them, and starts afresh with its next batch of changed rows. Only then does its work depend on their order.
 
+## Never dearer than the pairs
+
+At first the planner guessed which steps one side could run without the other's tests. It guessed wrong ([1471](bugs/bug-1471-a-sieve-ran-steps-that-the-join-was-spared.md)).
+To let a sieve spend what the pairs have spent would make the work depend on which binding comes first, and a fixed allowance for each row would leave long pages quadratic. Neither was built.
+
+Instead a sieve runs a step only once the join is **certain** to. A binding goes as far as some row has come. A step of the rows that follows one of the binding is a *gate*, and the rows are run past it only when a binding has come there.
+They start again for each gate, of which there are three at most. So the sieve does the sum of what the join would do the product of, up to four times. It uses the memo too, under keys of its own.
+Behind the first test of both sides nothing is certain. There no step multiplies, and a value whose step would take 64 units is left to the pairs.
+
+A join is then charged for its pairs, or a quarter of its sieves' work, whichever is more (`budget/tally.rs`). Neither is more than it would be charged without sieves, with two exceptions that are bounded by a constant.
+One is those last cheap steps, once for a row or a binding. The other is a look ahead, which counts fewer survivors behind a sieve, and so may take the other branch.
+
 ## What it costs
 
+- A join with sieves may do up to five times the work that it is charged for.
 - A join with a sieve is not divided among threads, even if its groups are small.
 - A key that is met only once has its rows' steps run twice for the rows that fit. The first step of a join from one or two changed rows therefore has no sieve.
 - A small write still reads the other side once.
 
 ## How it is tested
 
-Random rules run with their sieves, without them, and in the reference evaluator. The rows and the counts of malformed values must agree at each step.
+Random rules run with their sieves, without them, and in the reference evaluator. The rows and the counts of malformed values must agree at each step, and the sieves may not be charged more.
 `pairs.rs` has 19 forms of rule, whose work at 4,000 rows must be at most 12 times that at 500, in programs and queries, and for changes of either side.

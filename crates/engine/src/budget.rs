@@ -7,10 +7,14 @@
 //! Rows and bytes are judged by what the queries need once a commit is done (crate `tenant`, `verdict`), and work by the commit
 //! alone (`rebuild`). The meter only ever stops a query, and so never changes an answer.
 
+mod tally;
+
 use std::ops::{Add, Sub};
 
 use cutwater_plan::{RuleError, value::MAX_CAT_BYTES};
 
+pub(crate) use self::tally::Tally;
+use self::tally::Tallying;
 use crate::{Patience, WorkLimit};
 
 /// How many bytes of text are copied, compared or hashed for a unit of work.
@@ -180,6 +184,8 @@ pub struct Meter {
     /// Once less work than this is left, the `watchdog` is asked.
     checkpoint: i64,
     watchdog: Option<Watchdog>,
+    /// While a join with sieves runs. Some of the work will then be given back.
+    tallying: Option<Tallying>,
 }
 
 /// Holds a task to a program's [`WorkLimit`], which may change while it runs.
@@ -197,7 +203,7 @@ impl Meter {
 
     /// One that allows so much.
     pub fn new(work: i64, headroom: Size) -> Meter {
-        Meter { work, headroom, least_bytes: headroom.bytes, checkpoint: 0, watchdog: None }
+        Meter { work, headroom, least_bytes: headroom.bytes, checkpoint: 0, watchdog: None, tallying: None }
     }
 
     /// The same meter, which also stops when the watchdog says so. It must not be [`weighted`](Meter::weighted).
@@ -234,13 +240,15 @@ impl Meter {
 
     #[cold]
     fn check(&mut self) -> Metered {
+        let rebate = self.rebate();
+        let left = self.work + rebate;
         let allows = |Watchdog { limit, is_load, work, memory }: &Watchdog| {
-            limit.allows((work - self.work) as u64, (memory - self.headroom.bytes).max(0) as u64, *is_load)
+            limit.allows((work - left) as u64, (memory - self.headroom.bytes).max(0) as u64, *is_load)
         };
-        if self.work < 0 || !self.watchdog.as_ref().is_some_and(allows) {
+        if left < 0 || !self.watchdog.as_ref().is_none_or(allows) {
             return Err(Limit::Work);
         }
-        self.checkpoint = (self.work - CHECKPOINT_WORK).max(0);
+        self.checkpoint = (self.work - CHECKPOINT_WORK).max(-rebate);
         if self.watchdog.as_ref().is_some_and(|it| it.work - self.work >= LONG_WORK) && PULSE.is_set() {
             PULSE.with(|pulse| pulse());
         }

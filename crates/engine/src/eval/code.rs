@@ -210,9 +210,15 @@ pub struct Sieve {
     /// How many of the steps behind it are concerned, and how many of those come before the first that depends on the binding.
     pub length: u8,
     pub front: u8,
+    /// A bit for each *gate*: a step of the row that the join comes to only once a binding has passed steps of its own.
+    pub gates: u64,
+    /// A bit for each step behind a test of both sides. Neither side can tell whether the join would come to those.
+    pub uncertain: u64,
     /// A bit for each of them that can be run for a row alone, and the same for a binding.
     pub row_steps: u64,
     pub binding_steps: u64,
+    /// The registers that have no value while the row's steps are run alone, and the same for the binding's.
+    pub unbound: [Vec<Register>; 2],
     /// Without one, any row that passes its own steps fits any binding.
     pub tie: Option<Tie>,
     /// The row's and the binding's terms of the sums that need both, each with the place of its sum among those steps.
@@ -224,6 +230,12 @@ pub struct Sieve {
 impl Sieve {
     pub const MOST_STEPS: usize = u64::BITS as usize;
     pub const MOST_ADDENDS: usize = 4;
+    pub const MOST_GATES: u32 = 3;
+
+    /// The first gate from this place on, or else the end of its steps.
+    pub fn next_gate(&self, place: u8) -> u8 {
+        (place..self.length).find(|place| self.gates >> place & 1 == 1).unwrap_or(self.length)
+    }
 }
 
 /// A row can fit a binding only if their spans overlap. Each has a first value and a last.

@@ -223,11 +223,14 @@ impl Join<'_, '_> {
             Op::ChoosePlan(_) | Op::Jump(_) | Op::ScanIfFewer { .. } | Op::Endpoint { .. } => true,
             _ => false,
         };
-        let register = self.code.tenant_registers[at].filter(|&it| Some(it) != self.scratch.sieves.unbound);
-        let claimed = self.code.claim_registers.get(&at);
-        let claimed_registers = claimed.iter().flat_map(|(_, columns)| columns.values()).map(|it| &it.start);
-        // A later step will know. A sieve runs one side's steps without the other's values.
-        if register.iter().chain(claimed_registers).any(binds) || claimed.is_some() && self.scratch.sieves.is_sifting {
+        let (unbound, claimed) = (self.unbound(), self.code.claim_registers.get(&at));
+        let register = self.code.tenant_registers[at].filter(|it| !unbound.contains(it));
+        let columns = claimed.iter().flat_map(|(_, columns)| columns);
+        let (known, unknown): (Vec<_>, Vec<_>) = columns.partition(|(_, it)| !unbound.contains(&it.start));
+        // A later step will know.
+        if register.iter().chain(known.iter().map(|(_, it)| &it.start)).any(binds)
+            || known.is_empty() && !unknown.is_empty()
+        {
             return Ok(());
         }
         let (frame, sampler) = (&mut self.scratch.frame, &mut self.context.sampler);
@@ -236,10 +239,10 @@ impl Join<'_, '_> {
         let spent = sampler.spent(self.meter.work);
         let weight = if self.maintenance == Maintenance::Dred { RECURSION_WEIGHT } else { 1 };
         let spent = Share { work: spent.work * weight, ..spent };
-        let Some((relation, columns)) = claimed else {
+        let Some((relation, _)) = claimed else {
             return sampler.charge(register.map(word), spent, &self.context.symbols);
         };
-        let values = columns.iter().map(|(&column, registers)| (column, registers.clone().map(&mut word).collect()));
+        let values = known.into_iter().map(|(&column, registers)| (column, registers.clone().map(&mut word).collect()));
         sampler.claim(Claim { relation: *relation, values: values.collect() }, spent);
         sampler.settle_if_due(&self.store.tables, &self.context.symbols)
     }

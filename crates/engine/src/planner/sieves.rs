@@ -1,6 +1,6 @@
 //! Finds the steps of a join that get a [`Sieve`], by following the registers through the steps behind them.
 //!
-//! It reads the code, and not the rule. So it changes no order, no index and no read, and a sieve takes nothing from any quota.
+//! It reads the code, and not the rule. So it changes no order, no index and no read.
 
 use std::{collections::BTreeMap, ops::Range};
 
@@ -53,6 +53,8 @@ struct Walk<'a> {
     /// Whether a test of both sides has come, and whether a step of the row has come after one of the binding.
     has_mixed: bool,
     has_late_row_step: bool,
+    /// Whether the next step of the row would be a gate.
+    needs_gate: bool,
     /// The terms of the registers that depend on both.
     sums: BTreeMap<Register, Terms>,
     /// By whether the row's value is the greater one: that value, and the binding's.
@@ -68,9 +70,10 @@ impl<'a> Walk<'a> {
             _ => return None,
         };
         let (key, own) = (reads(code, &code.ops[at])?, writes(code, &code.ops[at]));
+        let unbound = [Vec::new(), own.clone()];
         let of_key = key.iter().chain(&texts).map(|&it| (it, Side::Key));
         let sides = of_key.chain(own.into_iter().map(|it| (it, Side::Row))).collect();
-        let sieve = Sieve { at: at as u32, key, texts, ..Sieve::default() };
+        let sieve = Sieve { at: at as u32, key, texts, unbound, ..Sieve::default() };
         let (front, sums, bounds) = Default::default();
         Some(Walk {
             code,
@@ -81,6 +84,7 @@ impl<'a> Walk<'a> {
             front,
             has_mixed: false,
             has_late_row_step: false,
+            needs_gate: false,
             sums,
             bounds,
         })
@@ -131,9 +135,13 @@ impl<'a> Walk<'a> {
             Op::Test { test, .. } => self.has_mixed && test.has_pattern(),
             _ => false,
         };
-        if is_costly {
+        let is_gate =
+            std::mem::replace(&mut self.needs_gate, side == Side::Binding) && side != Side::Binding && !self.has_mixed;
+        if is_costly || is_gate && self.sieve.gates.count_ones() == Sieve::MOST_GATES {
             return None;
         }
+        self.sieve.gates |= u64::from(is_gate) << place;
+        self.sieve.uncertain |= u64::from(self.has_mixed) << place;
         if side == Side::Binding {
             self.front.get_or_insert(place);
             self.sieve.is_repeated |= op.multiplies();
@@ -142,6 +150,9 @@ impl<'a> Walk<'a> {
             self.sieve.row_steps |= 1 << place;
         }
         self.sieve.binding_steps |= u64::from(side != Side::Row) << place;
+        if side != Side::Key {
+            self.sieve.unbound[usize::from(side == Side::Row)].extend(writes(self.code, op));
+        }
         self.sides.extend(writes(self.code, op).into_iter().map(|it| (it, side)));
         Some(())
     }
@@ -170,6 +181,7 @@ impl<'a> Walk<'a> {
                 }
                 self.front.get_or_insert(place);
                 self.sides.extend([result, result + 1].map(|it| (it, Side::Both)));
+                self.sieve.unbound.iter_mut().for_each(|it| it.push(result));
                 // Its fault is 0.
                 self.sums.insert(result, if matches!(functor, Functor::FaultOf(_)) { Terms::new() } else { sum });
                 return Some(());

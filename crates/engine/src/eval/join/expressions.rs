@@ -107,7 +107,7 @@ impl Join<'_, '_> {
         let Op::Apply { functor, arguments, result, guard } = self.code.ops[at] else { unreachable!("a functor") };
         let enough = self.context.symbols.bytes() + TEMPORARY_BYTES * self.batch_rows();
         let (shared, room) = (self.lent_symbols(), self.room());
-        let has_memo = self.code.ops[at].makes_symbol() && !self.scratch.sieves.is_sifting;
+        let (has_memo, part) = (self.code.ops[at].makes_symbol(), self.scratch.sieves.part);
         let (Scratch { frame, text, made, choice_points, memo, shared_work, .. }, own) =
             (&mut *self.scratch, &mut self.context.symbols);
         // What was loaded for the first bindings has stayed.
@@ -122,7 +122,7 @@ impl Join<'_, '_> {
                 next += 1;
                 continue;
             }
-            let call = || (functor, arguments.map(|it| it.map(|it| (it.kind, word_or_number(frame, it, next)))));
+            let call = || (functor, arguments.map(|it| it.map(|it| (it.kind, word_or_number(frame, it, next)))), part);
             let known = (has_memo && !memo.results.is_empty()).then(|| memo.results.get(&call())).flatten();
             let outcome = if let Some(&outcome) = known {
                 self.meter.spend(INTERN_WORK)?;
@@ -170,6 +170,21 @@ impl Join<'_, '_> {
         let Some(guard) = guard else { return Ok(self.retain(&defined)) };
         self.scratch.frame.bind_numbers(guard.after, &Buffer::from_iter(defined.iter().map(|&it| i64::from(it))));
         Ok(true)
+    }
+
+    /// Whether the step at this place would go through a long text for any binding.
+    pub(super) fn reads_long_text(&mut self, at: usize) -> bool {
+        let (functor, operands) = match self.code.ops[at] {
+            Op::Apply { functor, arguments, .. } => (Some(functor), arguments),
+            Op::Test { a, b, .. } => (None, [Some(a), Some(Operand { register: b, ..a }), None]),
+            _ => return false,
+        };
+        let (symbols, frame) = (self.lent_symbols().unwrap_or(&self.context.symbols), &mut self.scratch.frame);
+        operands.iter().flatten().for_each(|&operand| load(frame, operand, symbols));
+        (0..frame.bindings()).any(|binding| {
+            let values = operands.map(|it| it.map_or(Value::Number(0), |it| value(frame, it, binding, symbols)));
+            functor.map_or(cost::of_texts(&values), |it| cost::of_functor(it, &values, None)) >= cost::COSTLY_WORK
+        })
     }
 
     pub(super) fn select(&mut self, condition: Register, first: Operand, second: Register, result: Register) -> bool {

@@ -119,6 +119,11 @@ impl Join<'_, '_> {
     #[inline]
     pub fn begin(&mut self, task: Task) -> Metered<Vec<Lane>> {
         self.complete_indexes(task)?;
+        self.tallied(task, |join| join.run_while_small(task))
+    }
+
+    #[inline]
+    fn run_while_small(&mut self, task: Task) -> Metered<Vec<Lane>> {
         let mut seeds = 0..task.seeds.map_or(0, |(_, rows)| rows.len());
         let pause = match self.context.is_program {
             true => self.meter.work - self.context.large_work() as i64,
@@ -141,6 +146,10 @@ impl Join<'_, '_> {
 
     /// Splits the lanes if they are few, runs each for a while, and drops those that are done.
     pub fn take_turn(&mut self, task: Task, lanes: &mut Vec<Lane>) -> Metered {
+        self.tallied(task, |join| join.run_turn(task, lanes))
+    }
+
+    fn run_turn(&mut self, task: Task, lanes: &mut Vec<Lane>) -> Metered {
         let (most, mut known) = (if self.is_divisible(task) { LANES } else { 1 }, 0);
         while std::mem::replace(&mut known, lanes.len()) < lanes.len() {
             for at in (0..lanes.len()).rev() {

@@ -13,8 +13,14 @@ use cutwater_rows::Type;
 use cutwater_store::symbols::Symbols;
 use foldhash::{HashMap, HashSet, quality::FixedState};
 
-use super::{Join, sieves::Sieves};
-use crate::{budget::Size, eval::code::Maintenance};
+use super::{
+    Join,
+    sieves::{Part, Sieves},
+};
+use crate::{
+    budget::{Size, Tally},
+    eval::code::Maintenance,
+};
 
 /// The room is so many bytes, and this share of the memory that is left, up to a limit.
 const LEAST_ROOM: usize = 16 << 20;
@@ -26,8 +32,8 @@ const ENTRY_BYTES: usize = 24;
 /// A longer text is hashed only once.
 const SHORT_BYTES: usize = 4 << 10;
 
-/// A functor, and its arguments: numbers, and the words of symbols.
-pub(super) type Call = (Functor, [Option<(Type, i64)>; 3]);
+/// A functor; its arguments: numbers, and the words of symbols; and the part of a sieve that makes it, as each has its own two tries.
+pub(super) type Call = (Functor, [Option<(Type, i64)>; 3], Option<Part>);
 
 /// What a functor gives.
 #[derive(Clone, Copy)]
@@ -64,7 +70,7 @@ impl Memo {
         }
         let mut print =
             |(kind, value)| if kind == Type::Symbol { self.fingerprint(value as u32, symbols) } else { value as u64 };
-        let print = hash((call.0, call.1.map(|argument| argument.map(&mut print))));
+        let print = hash((call.0, call.1.map(|argument| argument.map(&mut print)), call.2));
         if !self.made.insert(print) {
             let result = if let Outcome::Value(word) = outcome { Some((Type::Symbol, word)) } else { None };
             let words = call.1.into_iter().chain([result]).flatten().filter(|(kind, _)| *kind == Type::Symbol);
@@ -132,7 +138,7 @@ impl Join<'_, '_> {
         } else {
             self.forget()
         }
-        self.scratch.seeds = seeds;
+        (self.scratch.seeds, self.scratch.tally) = (seeds, Tally::default());
     }
 
     /// Drops the memo and the sieves. No binding may be left.

@@ -36,7 +36,7 @@ use self::{
     sieves::{Sieves, Sifting},
 };
 use crate::{
-    budget::{Meter, Metered, Size},
+    budget::{Meter, Metered, Size, Tally},
     eval::{
         code::{Code, Maintenance, Op, Source, Span},
         late_indexes::LateIndexes,
@@ -189,9 +189,11 @@ pub struct Scratch {
     /// The temporary symbols, in the order in which they were made.
     made: Vec<u32>,
     memo: Memo,
-    pub(crate) sieves: Sieves,
+    sieves: Sieves,
     /// The work that has gone into those two, of which any binding may have the benefit.
     shared_work: i64,
+    /// The work of the present join, if it has sieves.
+    tally: Tally,
     /// How many changed rows the present join starts from.
     seeds: usize,
     /// What the running rule has derived for an output that is not stored, or in a lane on another thread; and there, with which ranks.

@@ -7,6 +7,9 @@
 //!
 //! A *sieve* only drops pairs. The others go through all the steps, and so does any pair in which either side has met a malformed value.
 //! So it changes neither what is derived nor what is counted as malformed.
+//!
+//! Nor does it run a step that the join would not have come to. A binding goes only as far as some row has come, and the rows pass a *gate*
+//! only once some binding has come to that. Behind a test of both sides, where neither can tell, it runs only cheap steps.
 
 use std::sync::Arc;
 
@@ -17,7 +20,7 @@ use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
 use super::{
-    Base, Join, Remaining,
+    Base, Join, Remaining, Task,
     expressions::{load, value},
     memo::hash,
     spans::{Ends, Spans, ends},
@@ -34,7 +37,7 @@ const FEW_SEEDS: usize = 2;
 /// About what a key takes.
 const KEY_BYTES: usize = 192;
 
-/// The place of a step, and the words of its sieve's key.
+/// The place of a step, how many steps its rows have run, and the words of its sieve's key.
 type Key = SmallVec<[u32; 8]>;
 
 /// What the sieves of the present join have learned.
@@ -45,18 +48,29 @@ pub(crate) struct Sieves {
     /// The fingerprints of the keys that a sieve has met, if none of its steps depends on the binding. It sorts their rows the second time.
     met: HashSet<u64>,
     pub(super) bytes: usize,
-    /// Whether one side's steps are being run alone.
-    pub is_sifting: bool,
-    /// If so, the register of the tenant, if that has not been bound.
-    pub unbound: Option<Register>,
+    /// Whether one side's steps are being run alone, and which.
+    pub(super) part: Option<Part>,
+    /// If so, the place of the sieve's step.
+    at: usize,
+}
+
+/// The steps of a binding, or so many of the rows' steps: in batches, or a row at a time.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Part {
+    Binding,
+    Rows(u8),
+    Row(u8),
 }
 
 /// The rows or members that a step finds for one key.
+#[derive(Default)]
 struct Sorted {
+    /// How many steps they have run: up to a gate, or all. Only then are there spans.
+    depth: u8,
     spans: Spans,
     malformed: Vec<u32>,
-    /// Whether any has come to the first step that depends on the binding.
-    reaches_binding: bool,
+    /// The furthest step to which any of the others has come.
+    reached: Option<u8>,
 }
 
 /// A step with a sieve that is under way.
@@ -68,19 +82,26 @@ pub(super) struct Sifting {
     found: Vec<u32>,
 }
 
-/// What one side's steps have come to.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Trace {
-    Malformed,
-    Sound { passes_front: bool },
-}
-
 impl<'a> Join<'a, '_> {
+    /// Runs a part of a join, and charges it by its [`Tally`](crate::budget::Tally) if it has sieves.
+    #[inline(always)]
+    pub(super) fn tallied<T>(&mut self, task: Task, run: impl FnOnce(&mut Self) -> T) -> T {
+        let has_sieves = !self.code.sieves_in(task.ops.range()).is_empty();
+        if has_sieves {
+            self.meter.begin_tally(self.scratch.tally);
+        }
+        let done = run(self);
+        if has_sieves {
+            self.scratch.tally = self.meter.end_tally();
+        }
+        done
+    }
+
     /// Leaves these bindings to the sieve of the step at this place, if it has one, and that is worth it. Returns whether it did.
     #[inline]
     pub(super) fn leave_to_sieve(&mut self, at: usize, bindings: impl Iterator<Item = (u32, usize)> + Clone) -> bool {
         let is_worth = |sieve: &Sieve| sieve.is_repeated || self.scratch.seeds > FEW_SEEDS;
-        let sifts = !self.scratch.sieves.is_sifting
+        let sifts = self.scratch.sieves.part.is_none()
             && self.code.sieves_in(at..at + 1).first().is_some_and(is_worth)
             && bindings.clone().any(|(_, rows)| rows > FEW_ROWS);
         if sifts {
@@ -148,18 +169,35 @@ impl<'a> Join<'a, '_> {
 
     /// Those that a binding has to go through, unless that is all.
     fn candidates(&mut self, sieve: &Sieve, binding: u32) -> Metered<Option<Vec<u32>>> {
-        let Base(_, mark, made) = self.base();
-        self.scratch.frame.descend(Buffer::of(binding), 1);
-        self.scratch.sieves.is_sifting = true;
-        let found = self.sorted(sieve).and_then(|sorted| sorted.map_or(Ok(None), |it| self.look_up_in(sieve, &it)));
-        (self.scratch.sieves.is_sifting, self.scratch.sieves.unbound) = (false, None);
-        self.undo(mark, made);
+        let before = self.meter.work + self.scratch.shared_work;
+        self.meter.set_sifting(true);
+        self.scratch.sieves.at = sieve.at as usize;
+        let found = self.alone(binding, Part::Binding, |join| join.look_up_rows(sieve));
+        self.meter.set_sifting(false);
+        self.scratch.shared_work = before - self.meter.work;
         found
     }
 
-    /// The rows for the key of the only binding, if they are to be sorted.
-    fn sorted(&mut self, sieve: &Sieve) -> Metered<Option<Arc<Sorted>>> {
-        let mut key = Key::from_iter([sieve.at]);
+    /// The registers of the side that is left out, while a sieve runs the other.
+    pub(crate) fn unbound(&self) -> &'a [Register] {
+        let Sieves { part: Some(part), at, .. } = self.scratch.sieves else { return &[] };
+        &self.code.sieves_in(at..at + 1)[0].unbound[usize::from(part == Part::Binding)]
+    }
+
+    /// Runs a part of a sieve for one of the bindings.
+    fn alone<T>(&mut self, binding: u32, part: Part, run: impl FnOnce(&mut Self) -> T) -> T {
+        let Base(_, mark, made) = self.base();
+        let outer = self.scratch.sieves.part.replace(part);
+        self.scratch.frame.descend(Buffer::of(binding), 1);
+        let done = run(self);
+        self.scratch.sieves.part = outer;
+        self.undo(mark, made);
+        done
+    }
+
+    /// The rows for the key of the only binding, after so many steps, if they are to be sorted.
+    fn sorted(&mut self, sieve: &Sieve, depth: u8) -> Metered<Option<Arc<Sorted>>> {
+        let mut key = Key::from_iter([sieve.at, depth.into()]);
         for &register in sieve.key.iter().chain(&sieve.texts) {
             key.push(self.scratch.frame.read(&[register])[0][0]);
         }
@@ -171,7 +209,7 @@ impl<'a> Join<'a, '_> {
             return Ok(None);
         }
         self.scratch.sieves.bytes += KEY_BYTES;
-        let (words, texts) = key.split_at(1 + sieve.key.len());
+        let (words, texts) = key.split_at(2 + sieve.key.len());
         if sieve.front == sieve.length {
             let texts = texts.iter().map(|&word| self.scratch.memo.fingerprint(word, &self.context.symbols));
             if self.scratch.sieves.met.insert(hash((words, Vec::from_iter(texts)))) {
@@ -179,9 +217,7 @@ impl<'a> Join<'a, '_> {
             }
         }
         texts.iter().for_each(|&word| self.scratch.memo.pin(word));
-        let before = self.meter.work;
-        let sorted = self.sort(sieve)?.map(Arc::new);
-        self.scratch.shared_work += before - self.meter.work;
+        let sorted = self.alone(0, Part::Rows(depth), |join| join.sort(sieve, depth))?.map(Arc::new);
         self.scratch.memo.is_full |= sorted.is_none();
         self.scratch.sieves.bytes += sorted.as_ref().map_or(0, |it| it.spans.bytes() + size_of_val(&*it.malformed));
         self.scratch.sieves.sorted.insert(key, sorted.clone());
@@ -189,9 +225,9 @@ impl<'a> Join<'a, '_> {
     }
 
     /// Runs the steps of the rows' side, and sorts the rows by their ends. `None` if there is no room for that.
-    fn sort(&mut self, sieve: &Sieve) -> Metered<Option<Sorted>> {
+    fn sort(&mut self, sieve: &Sieve, depth: u8) -> Metered<Option<Sorted>> {
         let (at, room, most) = (sieve.at as usize, self.free_room(), self.batch_rows());
-        let mut sorted = Sorted { spans: Spans::default(), malformed: Vec::new(), reaches_binding: false };
+        let mut sorted = Sorted { depth, ..Sorted::default() };
         let mut rest = self.all_of(at, |_| true);
         while sorted.spans.bytes() <= room {
             let rows = match &mut rest {
@@ -206,7 +242,7 @@ impl<'a> Join<'a, '_> {
             if !self.add_rows(sieve, &rows, &mut sorted, room)? {
                 self.meter.work = work;
                 for &row in rows.iter() {
-                    if !self.add_rows(sieve, &[row], &mut sorted, room)? {
+                    if !self.alone(0, Part::Row(depth), |join| join.add_rows(sieve, &[row], &mut sorted, room))? {
                         sorted.malformed.push(row);
                     }
                 }
@@ -218,82 +254,95 @@ impl<'a> Join<'a, '_> {
     /// Adds the spans of some rows, unless any meets a malformed value. Returns whether it did.
     fn add_rows(&mut self, sieve: &Sieve, rows: &[u32], sorted: &mut Sorted, room: usize) -> Metered<bool> {
         let (spans, places) = (&mut sorted.spans, || Buffer::from_iter(0..rows.len() as u32));
-        let length = spans.len();
+        let (length, depth, mut reached) = (spans.len(), sorted.depth, sorted.reached);
         let start = |join: &mut Self| {
             join.scratch.frame.descend(Buffer::of(0), rows.len());
             join.scratch.frame.bind(ORIGIN, places());
             join.go_on_with(sieve.at as usize, rows.iter().copied().collect(), places())
         };
-        let trace = self.trace(sieve, true, start, &mut |place, ends| {
+        let mut show = |place, ends| {
             if spans.bytes() <= room {
                 spans.push(ends, rows[place as usize]);
             }
             1
+        };
+        let is_sound = self.trace(sieve, true, start, |join, place| {
+            reached = reached.max(Some(place));
+            if place == sieve.length {
+                join.show_ends(sieve, true, &mut show)?;
+            }
+            Ok(place < depth)
         })?;
-        match trace {
-            Trace::Malformed => spans.truncate(length),
-            Trace::Sound { passes_front } => sorted.reaches_binding |= passes_front,
+        if is_sound {
+            sorted.reached = reached
+        } else {
+            spans.truncate(length)
         }
-        Ok(trace != Trace::Malformed)
+        Ok(is_sound)
     }
 
-    /// Runs the steps of the only binding's side, and gives the rows that may fit it. `None` if it meets a malformed value.
-    fn look_up_in(&mut self, sieve: &Sieve, sorted: &Sorted) -> Metered<Option<Vec<u32>>> {
-        let (at, mut found) = (sieve.at as usize, sorted.malformed.clone());
+    /// Runs the steps of the only binding's side, and gives the rows that may fit it. `None` if that is any, as for a malformed value.
+    fn look_up_rows(&mut self, sieve: &Sieve) -> Metered<Option<Vec<u32>>> {
+        let Some(mut sorted) = self.sorted(sieve, sieve.next_gate(0))? else { return Ok(None) };
+        let (mut found, mut has_room) = (Vec::new(), true);
         let without_repeats = |found: &mut Vec<u32>| {
             found.sort_unstable();
             found.dedup();
         };
-        if sorted.reaches_binding {
-            let is_bound_here = |&tenant: &Register| {
-                matches!(self.code.ops[at], Op::Scan { .. }) && self.bound_by(at).any(|it| it == tenant)
-            };
-            self.scratch.sieves.unbound = self.code.tenant_registers.get(at).copied().flatten().filter(is_bound_here);
-            let start = |join: &mut Self| {
-                join.scratch.frame.bind_word(ORIGIN, 0);
-                Ok(true)
-            };
-            let trace = self.trace(sieve, false, start, &mut |_, ends| {
-                if found.len() > 2 * (sorted.spans.len() + sorted.malformed.len()) {
-                    without_repeats(&mut found);
+        let start = |join: &mut Self| {
+            join.scratch.frame.bind_word(ORIGIN, 0);
+            Ok(true)
+        };
+        let is_sound = self.trace(sieve, false, start, |join, place| {
+            if sorted.reached < Some(place) {
+                return Ok(false);
+            } else if place == sieve.length {
+                join.show_ends(sieve, false, &mut |_, ends| {
+                    if found.len() > 2 * sorted.spans.len() {
+                        without_repeats(&mut found);
+                    }
+                    let before = found.len();
+                    sorted.spans.find(&ends, &mut found);
+                    SEEK_WORK.min(sorted.spans.len()) + found.len() - before
+                })?;
+            } else if place == sorted.depth {
+                match join.sorted(sieve, sieve.next_gate(place + 1))? {
+                    Some(deeper) => sorted = deeper,
+                    None => has_room = false,
                 }
-                let before = found.len();
-                sorted.spans.find(&ends, &mut found);
-                SEEK_WORK + found.len() - before
-            })?;
-            if trace == Trace::Malformed {
-                return Ok(None);
             }
-        }
+            Ok(place < sorted.depth)
+        })?;
+        found.extend(&sorted.malformed);
         without_repeats(&mut found);
-        Ok(Some(found))
+        Ok((is_sound && has_room).then_some(found))
     }
 
-    /// Runs the steps of one side, for the bindings that `start` makes. Shows the ends of each result, with its [`ORIGIN`], and is
-    /// told the work of that. Nothing is counted as malformed, and the frame is as it was.
+    /// Runs the steps of one side, for the bindings that `start` makes. Before each place, `arrive` says whether they go on. Returns whether
+    /// they have met no malformed value. None is counted, and the frame is as it was.
     fn trace(
         &mut self,
         sieve: &Sieve,
         is_of_rows: bool,
         start: impl FnOnce(&mut Self) -> Metered<bool>,
-        show: &mut dyn FnMut(u32, Ends) -> usize,
-    ) -> Metered<Trace> {
+        mut arrive: impl FnMut(&mut Self, u8) -> Metered<bool>,
+    ) -> Metered<bool> {
         let (first, steps) = (sieve.at as usize + 1, if is_of_rows { sieve.row_steps } else { sieve.binding_steps });
-        let (base, undefined, mut passes_front) = (self.base(), self.context.undefined, false);
+        let (base, undefined) = (self.base(), self.context.undefined);
         let next = start(self)?.then_some(first);
         let done = self.search(next, base, |join, step| {
-            let place = step - first;
-            passes_front |= place == usize::from(sieve.front);
-            match place < usize::from(sieve.length) {
-                true if steps >> place & 1 == 1 => join.execute(step),
-                true => {
-                    let addends =
-                        sieve.addends[usize::from(!is_of_rows)].iter().filter(|it| usize::from(it.0) == place);
-                    addends.for_each(|&(_, register)| join.note_huge(register));
-                    Ok(Some(step + 1))
-                }
-                false => join.show_ends(sieve, is_of_rows, show).map(|()| None),
+            let place = (step - first) as u8;
+            if !arrive(join, place)? {
+                return Ok(None);
             }
+            let mut addends = sieve.addends[usize::from(!is_of_rows)].iter().filter(|it| it.0 == place);
+            let is_uncertain = (steps & sieve.uncertain) >> place & 1 == 1;
+            // These are taken as malformed, and so left to the pairs.
+            if addends.any(|&(_, term)| join.is_huge(term)) || is_uncertain && join.reads_long_text(step) {
+                join.context.undefined += 1;
+                return Ok(None);
+            }
+            if steps >> place & 1 == 1 { join.execute(step) } else { Ok(Some(step + 1)) }
         });
         let is_malformed = std::mem::replace(&mut self.context.undefined, undefined) > undefined;
         match done {
@@ -301,19 +350,19 @@ impl<'a> Join<'a, '_> {
             Err(Limit::Symbol) => {
                 self.scratch.choice_points.truncate(base.0);
                 self.undo(base.1, base.2);
-                Ok(Trace::Malformed)
+                Ok(false)
             }
-            _ => done.map(|()| if is_malformed { Trace::Malformed } else { Trace::Sound { passes_front } }),
+            _ => done.map(|()| !is_malformed),
         }
     }
 
-    /// A term with which a sum may overflow is taken as malformed, so that the sum is worked out.
-    fn note_huge(&mut self, term: Register) {
+    /// Whether a sum may overflow with this term.
+    fn is_huge(&mut self, term: Register) -> bool {
         let [numbers] = self.scratch.frame.read_numbers([term]);
-        let is_huge = |at| numbers.get(at).unsigned_abs() > i64::MAX as u64 / Sieve::MOST_ADDENDS as u64;
-        self.context.undefined += u64::from((0..numbers.len()).any(is_huge));
+        (0..numbers.len()).any(|at| numbers.get(at).unsigned_abs() > i64::MAX as u64 / Sieve::MOST_ADDENDS as u64)
     }
 
+    /// Shows the ends of each result of one side, with its [`ORIGIN`], and is told the work of that.
     fn show_ends(&mut self, sieve: &Sieve, is_of_rows: bool, show: &mut dyn FnMut(u32, Ends) -> usize) -> Metered {
         let (symbols, frame) = (self.lent_symbols().unwrap_or(&self.context.symbols), &mut self.scratch.frame);
         let tie = sieve.tie.as_ref().map(|tie| (tie.order, if is_of_rows { &tie.row } else { &tie.binding }));

@@ -5,7 +5,7 @@ use cutwater_datalog::{
     reference::{Database, Reference, Rows, owned},
 };
 use cutwater_plan::Constant;
-use cutwater_rows::{Changes, ChangesBuilder, Sign};
+use cutwater_rows::{Changes, ChangesBuilder, Sign, Value};
 use cutwater_store::parallel::Parallelism;
 use fastrand::Rng;
 
@@ -33,7 +33,12 @@ const TEXTS_OF_PAGES: [&str; 5] = [
 ];
 const NUMBERS_OF_ITEMS: [&str; 5] = ["x", "x", "x + 1", "90 / x", "strlen(ip_text(s))"];
 const TEXTS_OF_ITEMS: [&str; 4] = ["s", "s", "lower(s)", "ip_first(s)"];
-const OTHERS: [&str; 11] = [
+const OTHERS: [&str; 16] = [
+    r#"json_number(json_each(d, "/list"), "/n") > 50"#,
+    r#"json_number(e, "/n") > 50"#,
+    r#"strlen(split(cat(s, s, s, s), ".")) > 2"#,
+    r#"split(cat(s, s, s, s), "0") != "1", split(cat(s, s, s), ".") != """#,
+    "strlen(lower(d)) > 90",
     "item(t, y, s), y != a",
     "item(t, a, u), u != s",
     "x != 3",
@@ -122,7 +127,7 @@ fn change(rows: &mut Rows, name: &str, rng: &mut Rng, faults: bool) -> Changes {
     list.finish()
 }
 
-/// Returns whether the sieves have saved work.
+/// The sieves may never be charged more. Returns whether they have saved work.
 fn check_case(seed: u64) -> bool {
     let rng = &mut Rng::with_seed(seed);
     let (rules, faults) = (rules(rng), rng.bool());
@@ -138,6 +143,7 @@ fn check_case(seed: u64) -> bool {
             .inputs()
             .map(|(id, input)| (id, change(inputs.entry(input.name.clone()).or_default(), &input.name, rng, faults)));
         let changes = Vec::from_iter(changes);
+        let before = programs.each_ref().map(|(program, _)| program.work());
         let [sifted, in_large_batches, plain] = programs.each_mut().map(|(program, rows)| {
             for (_, list) in program.step(vec![changes.clone()]).concat() {
                 *rows = &*rows ^ &list.iter().map(|(_, row)| owned(row)).collect();
@@ -145,6 +151,8 @@ fn check_case(seed: u64) -> bool {
             (rows.clone(), program.profile().rules.values().map(|cost| cost.malformed).sum::<u64>())
         });
         assert!(sifted == plain && in_large_batches == plain, "seed {seed}, step {step}: {rules}");
+        let work = [0, 2].map(|at| programs[at].0.work() - before[at]);
+        assert!(work[0] <= work[1], "seed {seed}, step {step}, work {work:?}: {rules}");
     }
     assert_eq!(programs[0].1, Reference::new(&files).unwrap().evaluate(&inputs)["answer"], "seed {seed}: {rules}");
     programs[0].0.work() < programs[2].0.work()
@@ -155,4 +163,46 @@ fn a_sieve_changes_neither_the_rows_nor_the_count_of_malformed_values() {
     let seeds = std::env::var("SIEVE_SEEDS").map_or(120, |seeds| seeds.parse().expect("a number"));
     let cheaper = (0..seeds).filter(|&seed| check_case(seed)).count() as u64;
     assert!(cheaper > seeds / 3, "only {cheaper} rules were cheaper");
+}
+
+/// Each rule has steps that are dear for one side, and a test that spares the join those.
+#[test]
+fn a_sieve_is_charged_no_more_than_the_pairs_however_dear_the_steps_that_those_are_spared() {
+    let each = |of: &str| format!(r#"json_number(json_each({of}, "/list"), "")"#);
+    let list = format!(r#"{{"list":[{}]}}"#, Vec::from_iter((0..60).map(|n| n.to_string())).join(","));
+    let long = format!(r#"{{"list":[1],"text":"{}"}}"#, "x".repeat(100_000));
+    let (of_page, of_item) = (each("d"), each("s"));
+    for (body, factor) in [
+        (format!("f = {of_page}, f > 99, {of_item} != 77, {of_item} = f"), 1),
+        (format!("f = {of_item}, f > 99, {of_page} != 77, {of_page} = f"), 1),
+        (format!("f = {of_page}, f > 99, g = {of_item}, g > 99, {of_page} = {of_item}"), 1),
+        (format!("a > 99, x = {of_item} + a"), 1),
+        // The steps of a second bound are run once for each short text.
+        ("a + 99 <= x, strlen(lower(s)) < a".to_owned(), 2),
+        ("x + 99 <= a, strlen(upper(d)) < x".to_owned(), 2),
+    ] {
+        let plan = compile(&[File::new(
+            "rules.dl",
+            format!("{DECLARATIONS} answer(t, a, x) :- page(t, a, d), item(t, x, s), {body}."),
+        )])
+        .unwrap();
+        for texts in [[&list, &list], [&list, &long], [&long, &list]] {
+            let mut programs = [(); 2].map(|()| DeltaRules::new(&plan));
+            programs[1].derived.code.sieves.clear();
+            for (side, numbers) in [(0, 0..20), (1, 0..20), (0, 20..23), (1, 20..23)] {
+                let mut rows = ChangesBuilder::default();
+                for n in numbers {
+                    let text = format!("{}{}", texts[side], " ".repeat(n as usize));
+                    rows.push_values(Sign::Insert, ["t".into(), Value::Number(n), Value::from(&*text)]);
+                }
+                let change = (plan.inputs().nth(side).unwrap().0, rows.finish());
+                let [sifted, plain] = programs.each_mut().map(|program| {
+                    let before = program.work();
+                    program.step(vec![vec![change.clone()]]);
+                    program.work() - before
+                });
+                assert!(sifted <= factor * plain, "{sifted} against {plain}: {body}");
+            }
+        }
+    }
 }
