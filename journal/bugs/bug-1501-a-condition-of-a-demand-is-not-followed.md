@@ -4,9 +4,9 @@
 
 **Found by** reading the fix of that.
 
-**How it shows.** In `o(t, n) :- hi(t, y), lo(t, x), x > 0, n = count : { i = range(0, y) }`, many tenants have the same huge `y`, and only one has `x > 0`. The others may be set aside first, and return by their trials. No row is wrong.
+**How it shows.** In `o(t, n) :- hi(t, y), !lo(t, 0), n = count : { i = range(0, y) }`, many tenants have the same huge `y`, and only one passes the negation. The others may be set aside first, and return by their trials. No row is wrong.
 
-**The cause.** A claim is compared with the copied values of the demand's atoms. Its tests, constants and negations are not run.
+**The cause.** A claim is compared with the copied values of the demand's atoms. Its negations, its constants and its tests across atoms are not run.
 
 **What could be tried.** To split every such demand, as a computed one is. That is exact, but stores a row for each tenant and group, which can end a program that fits today. It was not built.
 

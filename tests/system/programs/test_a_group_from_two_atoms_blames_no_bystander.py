@@ -1,6 +1,7 @@
 """A runaway in a shared aggregate is blamed only on the tenant whose rows, together, demand its group.
 
 50 tenants have some of those rows: the lower bound, or the large upper bound without the switch. One more has all.
+In `condition`, only a negation keeps the others from it.
 """
 
 import re
@@ -13,7 +14,7 @@ SCHEMA = ".decl lo, hi(t: symbol, x: number) .decl on(t: symbol)\n"
 RULES = {
     "two_atoms": "o(t, n) :- hi(t, y), lo(t, x), n = count : { _i = range(x, y) }.",
     "switch": "o(t, n) :- hi(t, y), on(t), n = count : { _i = range(0, y) }. o(t, x) :- lo(t, x).",
-    "condition": "o(t, n) :- hi(t, y), lo(t, x), x > 0, n = count : { _i = range(0, y) }. o(t, 0) :- on(t).",
+    "condition": "o(t, n) :- hi(t, y), !lo(t, 0), n = count : { _i = range(0, y) }. o(t, 0) :- on(t).",
     "control": "o(t, n) :- lo(t, x), hi(t, y), n = count : { _i = range(x, y) }.",
 }
 OPEN = [pytest.mark.known_issue(1501, match="bystanders were set aside"), pytest.mark.slow]
