@@ -9,4 +9,4 @@ Of the same kind: a sieve parsed long documents behind such a test, went through
 
 **The fix.** A sieve runs only the steps that the join would have come to, and a join is charged for its sieves or for its pairs, whichever is more. [The design](../joins-on-computed-values.md#never-dearer-than-the-pairs) has the bound, and what it costs.
 
-**The tests.** `tests/system/quotas/test_a_sieve_multiplies_no_arrays_that_a_filter_spares.py`. In `engine/src/eval/join/sieves/tests.rs`, no step of any rule may be charged more with sieves than without.
+**The tests.** `tests/system/quotas/test_a_sieve_multiplies_no_arrays_that_a_filter_spares.py`. In `engine/src/eval/join/sieves/tests.rs`, no step of a random rule may be charged more with sieves than without, and chosen rules have dear steps behind a test.

@@ -9,7 +9,7 @@ use cutwater_rows::{Changes, ChangesBuilder, Sign, Value};
 use cutwater_store::parallel::Parallelism;
 use fastrand::Rng;
 
-use crate::{DeltaRules, Evaluator};
+use crate::{DeltaRules, Evaluator, cost::COSTLY_WORK};
 
 const DECLARATIONS: &str = ".decl page(t: symbol, a: number, d: symbol) .decl item(t: symbol, x: number, s: symbol)
     .input page, item .decl answer(t: symbol, a: number, x: number) .output answer";
@@ -168,18 +168,23 @@ fn a_sieve_changes_neither_the_rows_nor_the_count_of_malformed_values() {
 /// Each rule has steps that are dear for one side, and a test that spares the join those.
 #[test]
 fn a_sieve_is_charged_no_more_than_the_pairs_however_dear_the_steps_that_those_are_spared() {
-    let each = |of: &str| format!(r#"json_number(json_each({of}, "/list"), "")"#);
-    let list = format!(r#"{{"list":[{}]}}"#, Vec::from_iter((0..60).map(|n| n.to_string())).join(","));
-    let long = format!(r#"{{"list":[1],"text":"{}"}}"#, "x".repeat(100_000));
-    let (of_page, of_item) = (each("d"), each("s"));
-    for (body, factor) in [
-        (format!("f = {of_page}, f > 99, {of_item} != 77, {of_item} = f"), 1),
-        (format!("f = {of_item}, f > 99, {of_page} != 77, {of_page} = f"), 1),
-        (format!("f = {of_page}, f > 99, g = {of_item}, g > 99, {of_page} = {of_item}"), 1),
-        (format!("a > 99, x = {of_item} + a"), 1),
+    let each = |of: &str, name: &str| format!(r#"json_number(json_each({of}, "/{name}"), "")"#);
+    let numbers = Vec::from_iter((0..60).map(|n| n.to_string())).join(",");
+    let list = format!(r#"{{"one":[{{"level":"low","n":1}}],"list":[{numbers}],"more":[{numbers}]}}"#);
+    let long = format!(r#"{{"one":[1],"list":[1],"more":[1],"text":"{}"}}"#, "x".repeat(100_000));
+    let product = |few: &str, many: &str| {
+        let [list, more] = [each(many, "list"), each(many, "more")];
+        format!(
+            r#"f = json_each({few}, "/one"), json_text(f, "/level") = "high", g = {list}, {more} = json_number(f, "/n"), g != x"#
+        )
+    };
+    for (body, slack) in [
+        (product("d", "s"), 0),
+        (product("s", "d"), 0),
+        (format!("a > 99, x = {} + a", each("s", "list")), 0),
         // The steps of a second bound are run once for each short text.
-        ("a + 99 <= x, strlen(lower(s)) < a".to_owned(), 2),
-        ("x + 99 <= a, strlen(upper(d)) < x".to_owned(), 2),
+        ("a + 99 <= x, strlen(lower(s)) < a".to_owned(), COSTLY_WORK),
+        ("x + 99 <= a, strlen(upper(d)) < x".to_owned(), COSTLY_WORK),
     ] {
         let plan = compile(&[File::new(
             "rules.dl",
@@ -201,7 +206,7 @@ fn a_sieve_is_charged_no_more_than_the_pairs_however_dear_the_steps_that_those_a
                     program.step(vec![vec![change.clone()]]);
                     program.work() - before
                 });
-                assert!(sifted <= factor * plain, "{sifted} against {plain}: {body}");
+                assert!(sifted <= plain + 23 * slack as u64, "{sifted} against {plain}: {body}");
             }
         }
     }
