@@ -22,3 +22,18 @@ The catalog's digest would not either, as a cluster that is set up anew has the 
 A repair begins an epoch and forgets the branches, so a predecessor that is repaired after the backup no longer knows its name. A restore of the archive's last cut is open to that only if the repair comes after the restore.
 
 **What failed.** The further name was first a field of the backup's header, and the catalog's list was left out while empty. Both have positional encodings, and no node started.
+
+## Strangers
+
+For clusters that are not in one line ([bug 1433](bugs/bug-1433-two-clusters-take-one-target-from-each-other.md)), the fifth option was added later. Its trouble was to know what is foreign.
+
+| a cursor is foreign if | where that fails |
+|---|---|
+| it gets `410` | One that has expired does too. |
+| its MAC fails, while that of the acknowledged one passes | It needs no new format. But a target that is put back to before a restore or a new secret is locked out. So is a restored cluster, once its predecessor has found the target empty. |
+| it has a name that is neither the cluster's nor a predecessor's | A repair forgets the name. Only this was built. |
+
+The name is the first branch, as for the predecessors, and is not signed, so it outlasts the secret. A subscription's `acked` has it only if that is of the present epoch. So the sink compares two cursors, and asks nobody.
+
+The gateway does not apply the rule. A subscription may have several readers with cursors of their own, and after a repair each must get its `410`, whoever has acknowledged first.
+An order for a snapshot is no way round it, as the old cluster may have had one open when it was lost.

@@ -4,6 +4,7 @@
 //! gateway parses writes and renders events by hand, in one pass; its tests hold that code to these types.
 
 mod ask;
+mod descent;
 mod error;
 pub mod exact_json;
 pub mod history;
@@ -23,6 +24,7 @@ pub mod subscriptions;
 mod token;
 
 pub use ask::{Ask, Asked, QueryChange, Supposed};
+pub use descent::Descent;
 pub use error::{ErrorCode, Problem, RuleError, StreamError};
 pub use hosts::{Join, Membership, Revocation, Scale, Shards};
 pub use inside::{Explanation, ListedCut, RelationRows, Step, StepKind, TenantQuery, Why};

@@ -6,11 +6,11 @@
 //!
 //! While tenants are behind in a partial watch, its cursors also have a digest of who is. So only a watch with the same rows goes on from one.
 //!
-//! Those of a restored cluster end with its [`Predecessors`]. One of these that still runs must not send their reader to a snapshot.
+//! A cursor ends with its cluster's [`Descent`]. A predecessor that still runs must not send its reader to a snapshot.
 
 use std::{collections::BTreeSet, fmt, io::Write, str::FromStr};
 
-use cutwater_api::ErrorCode;
+use cutwater_api::{Descent, ErrorCode};
 use cutwater_protocol::{
     BehindDigest, Cut, Epoch, Lineage,
     log::{Tip, subscriptions::Summary},
@@ -91,45 +91,13 @@ impl Scope {
     }
 }
 
-/// The last clusters that one has replaced by restores, each by the lower half of a branch's id. Unused places have 0.
-///
-/// They are not signed: a predecessor need not have the secret, and whoever forges them only gets another refusal.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-struct Predecessors([u32; 4]);
-
-impl Predecessors {
-    const SEPARATOR: char = '_';
-
-    fn last_of(branches: impl DoubleEndedIterator<Item = u32>) -> Predecessors {
-        let mut latest = branches.rev();
-        Predecessors(std::array::from_fn(|_| latest.next().unwrap_or_default()))
-    }
-
-    /// Takes them off the end of a cursor.
-    fn split(text: &str) -> Option<(&str, Predecessors)> {
-        let mut parts = text.split(Predecessors::SEPARATOR);
-        let cursor = parts.next()?;
-        let branches: Vec<u32> = parts.map(|it| u32::from_str_radix(it, 16).ok()).collect::<Option<_>>()?;
-        Some((cursor, Predecessors::last_of(branches.into_iter())))
-    }
-
-    /// The latest is last.
-    fn branches(self) -> impl Iterator<Item = u32> {
-        self.0.into_iter().rev().filter(|&it| it != 0)
-    }
-
-    fn include(self, lineage: &Lineage) -> bool {
-        self.branches().any(|branch| lineage.ids().any(|id| id.0 as u32 == branch))
-    }
-}
-
 /// The name of a cut. To clients it is an opaque string.
 #[derive(Clone, Copy, Debug, Eq)]
 pub struct Cursor {
     cut: Cut,
     mac: u64,
     behind: BehindDigest,
-    predecessors: Predecessors,
+    descent: Descent,
 }
 
 impl PartialEq for Cursor {
@@ -162,12 +130,11 @@ impl Cursor {
     pub(crate) fn kept_by(subscription: &Summary) -> Option<[Cursor; 2]> {
         let (acked, macs) = subscription.acked.zip(subscription.macs)?;
         let cuts = [acked.unchanged_since, acked.cursor.1];
-        let predecessors = Predecessors::default();
         Some([0, 1].map(|index| Cursor {
             cut: cuts[index],
             mac: macs[index],
             behind: acked.behind[index],
-            predecessors,
+            descent: Descent::default(),
         }))
     }
 }
@@ -178,7 +145,7 @@ impl fmt::Display for Cursor {
         if !self.behind.is_nobody() {
             write!(f, "-{:0MAC_DIGITS$x}", self.behind.0)?;
         }
-        self.predecessors.branches().try_for_each(|branch| write!(f, "{}{branch:08x}", Predecessors::SEPARATOR))
+        self.descent.fmt(f)
     }
 }
 
@@ -188,9 +155,9 @@ impl FromStr for Cursor {
     fn from_str(text: &str) -> Result<Self, Refusal> {
         let word = |text: &str| u64::from_str_radix(text, 16).ok().filter(|_| text.len() == MAC_DIGITS);
         let parse = |(cut, rest): (&str, &str)| {
-            let (rest, predecessors) = Predecessors::split(rest)?;
+            let (rest, descent) = Descent::split(rest)?;
             let (mac, behind) = rest.split_once('-').map_or((rest, Some(0)), |(mac, behind)| (mac, word(behind)));
-            Some(Cursor { cut: Cut(cut.parse().ok()?), mac: word(mac)?, behind: BehindDigest(behind?), predecessors })
+            Some(Cursor { cut: Cut(cut.parse().ok()?), mac: word(mac)?, behind: BehindDigest(behind?), descent })
         };
         bare(text).split_once('-').and_then(parse).ok_or_else(|| {
             Refusal::new(ErrorCode::BadCursor, "that is no cursor; send an event's id, or an answer's `cursor`")
@@ -202,7 +169,8 @@ impl FromStr for Cursor {
 pub(crate) struct CursorKey {
     current: Hmac<Sha256>,
     accepted: Option<Hmac<Sha256>>,
-    predecessors: Predecessors,
+    /// Without the cluster's own name, which is the lineage's to say.
+    descent: Descent,
 }
 
 impl CursorKey {
@@ -210,17 +178,18 @@ impl CursorKey {
     pub(crate) fn new(secrets: &Secrets, predecessors: &[u64]) -> Self {
         let key =
             |secret: &[u8]| Hmac::new_from_slice(secret).expect("HMAC takes a key of any length").chain_update(PURPOSE);
-        let predecessors = Predecessors::last_of(predecessors.iter().map(|&branch| branch as u32));
-        CursorKey { current: key(&secrets.current), accepted: secrets.accepted.as_deref().map(key), predecessors }
+        let descent = Descent::after(predecessors.iter().map(|&branch| branch as u32));
+        CursorKey { current: key(&secrets.current), accepted: secrets.accepted.as_deref().map(key), descent }
     }
 
     pub(crate) fn name(&self, epoch: Epoch, lineage: &Lineage, cut: Cut, behind: BehindDigest) -> Cursor {
-        self.with_predecessors(sign(&self.current, epoch, lineage, cut, behind))
+        self.with_descent(lineage, sign(&self.current, epoch, lineage, cut, behind))
     }
 
-    /// A cursor as this cluster gives it out.
-    pub(crate) fn with_predecessors(&self, cursor: Cursor) -> Cursor {
-        Cursor { predecessors: self.predecessors, ..cursor }
+    /// A cursor as this cluster gives it out. The cluster's name is its first branch, for the cuts from there on.
+    pub(crate) fn with_descent(&self, lineage: &Lineage, cursor: Cursor) -> Cursor {
+        let first = lineage.branch_at(cursor.cut).and(lineage.ids().next());
+        Cursor { descent: self.descent.named(first.map(|id| id.0 as u32)), ..cursor }
     }
 
     /// As [`CursorKey::check`], with the refusal. The cursors that a subscription keeps were checked when they were acknowledged, and stay
@@ -231,7 +200,7 @@ impl CursorKey {
             return Ok(cursor.cut);
         }
         self.check(tip, cursor).ok_or_else(|| {
-            if cursor.predecessors.include(&tip.lineage) {
+            if cursor.descent.predecessors().any(|name| tip.lineage.ids().any(|id| id.0 as u32 == name)) {
                 let why = "the cursor is of a cluster that has replaced this one by a restore; read from that one";
                 return Refusal::new(ErrorCode::ClusterReplaced, why);
             }
@@ -259,7 +228,7 @@ fn sign(key: &Hmac<Sha256>, epoch: Epoch, lineage: &Lineage, cut: Cut, behind: B
     }
     let digest = mac.finalize().into_bytes();
     let mac = u64::from_le_bytes(*digest.first_chunk().expect("a digest is longer than a word"));
-    Cursor { cut, mac, behind, predecessors: Predecessors::default() }
+    Cursor { cut, mac, behind, descent: Descent::default() }
 }
 
 #[cfg(test)]
@@ -318,7 +287,7 @@ mod tests {
     fn only_a_predecessor_takes_a_cursor_for_its_successors() {
         let key = CursorKey::new(&Secrets::only("secret"), &[1, 2, 3, 4, 5 | 1 << 40]);
         let text = key.name(EPOCH, &tip(40, 7).lineage, Cut(42), BehindDigest(5)).to_string();
-        assert!(text.ends_with("_00000002_00000003_00000004_00000005"), "{text}");
+        assert!(text.ends_with("_00000002_00000003_00000004_00000005_00000007"), "{text}");
         let cursor: Cursor = text.parse().unwrap();
         assert_eq!((cursor.to_string(), key.check(&tip(40, 7), cursor)), (text, Some(Cut(42))));
         let other = CursorKey::new(&Secrets::only("another"), &[]);

@@ -9,11 +9,12 @@ mod brake;
 pub mod http;
 mod lease;
 pub mod postgres;
+mod rivals;
 mod shutdown;
 
 use std::{io::Read, sync::Arc, thread, time::Duration};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use cutwater_api::subscriptions::SubscriptionState;
 use cutwater_client::{Client, Consumer, Error, ErrorCode, EventKind, Start, Watch};
 
@@ -94,19 +95,6 @@ pub fn run(client: &Client, options: &Options, target: impl Target) -> Result<()
     }
 }
 
-/// Fails if a target's cursor is of a cluster that has replaced this one, which may not have been told.
-fn refuse_successor(client: &Client, subscription: &str, cursor: &str) -> Result<()> {
-    // This request changes nothing, and looks at the cursor before the query.
-    match client.columns(subscription, "any", cursor) {
-        Err(Error::Refused(why)) if why.code == ErrorCode::ClusterReplaced => bail!(
-            "the target follows a cluster that has replaced this one by a restore, so it is left as it is. Stop this \
-             cluster. If the target is to go back to it all the same, delete the cursor that the target has stored"
-        ),
-        Err(Error::Refused(why)) if matches!(why.status, 400 | 404 | 410) => Ok(()),
-        outcome => Ok(outcome.map(drop)?),
-    }
-}
-
 struct Sink<'a, T> {
     client: &'a Client,
     options: &'a Options,
@@ -167,7 +155,7 @@ impl<T: Target> Sink<'_, T> {
             checkpoint => checkpoint?,
         };
         if let Some(cursor) = self.target.stored_cursor() {
-            refuse_successor(self.client, &state.name, cursor)?;
+            rivals::give_way(self.client, &state, cursor)?;
         }
         if self.target.must_ask() {
             watch.seek(Start::Snapshot(Default::default()), None);

@@ -19,7 +19,7 @@ use cutwater_api::{
 };
 use cutwater_log_client::CutVector;
 use cutwater_protocol::{
-    Cut, Epoch,
+    Cut, Epoch, Lineage,
     log::{
         QueryVersion, Tip,
         subscriptions::{Action, Outcome, Question, Record, SubscriptionName, Summary},
@@ -386,7 +386,10 @@ async fn describe_all(app: Arc<AppState>, account: &Account, tenant: Option<Stri
 }
 
 fn describe(app: &AppState, tip: &Tip, summary: Summary) -> SubscriptionState {
-    let cursor = |(epoch, cut): (Epoch, Cut), behind| app.cursors.name(epoch, &tip.lineage, cut, behind).to_string();
+    // A cursor of an earlier epoch must not get the present name, by which a sink knows that it has caught up with a restore or repair.
+    let forgotten = Lineage::default();
+    let lineage = |epoch| if epoch == tip.epoch { &tip.lineage } else { &forgotten };
+    let cursor = |(epoch, cut): (Epoch, Cut), behind| app.cursors.name(epoch, lineage(epoch), cut, behind).to_string();
     SubscriptionState {
         all: summary.has_all,
         hold_above: summary.hold_above,
@@ -395,7 +398,8 @@ fn describe(app: &AppState, tip: &Tip, summary: Summary) -> SubscriptionState {
             .map(|(epoch, diff)| cursor((epoch, diff.after), Default::default())),
         acked: summary.acked.map(|acked| cursor(acked.cursor, acked.behind[1])),
         unchanged_since: crate::Cursor::kept_by(&summary)
-            .map(|[sent, _]| app.cursors.with_predecessors(sent).to_string())
+            .zip(summary.acked)
+            .map(|([sent, _], acked)| app.cursors.with_descent(lineage(acked.cursor.0), sent).to_string())
             .or_else(|| summary.acked.map(|acked| cursor((acked.cursor.0, acked.unchanged_since), acked.behind[0]))),
         resnapshot: summary.snapshot_order.is_some(),
         series: summary.series,
