@@ -9,7 +9,7 @@ It was the same for two clusters that were restored from files of a third, and f
 
 **The fix.** [Every cursor names its cluster](../cursors-name-their-predecessors.md#strangers). Once a subscription is acknowledged under the present name, its target has had such a cursor, so a stranger's must have come later. The sink then exits, and says how to take the target back.
 
-**The cost.** Each cursor is 9 bytes longer. A sink also exits, until the stored cursor is deleted, if its target is put back to before a repair, if it is given another cluster's old target, or if another reader acknowledges first after a set-up or repair.
+**The cost.** Each cursor is 11 bytes longer. A sink also exits, until the stored cursor is deleted, if its target is put back to before a repair, if it is given another cluster's old target, or if another reader acknowledges first after a set-up or repair.
 
 **What is left.** An old cluster that was never acknowledged under its present name looks just like one that was set up anew. It takes the target, and the right sink exits. Nothing that the three have stored tells those two apart, but for the clocks.
 A receiver that keeps no cursor shares nothing between the clusters. A program that stores its own cursor still gets `410` for a stranger's.

@@ -35,7 +35,7 @@ from consumers_model import (
     seconds,
 )
 from harness import events, wait_for
-from rig import SABOTAGE, SEED, Hosts, Loops, counts, expect, paused, problems, verdict
+from rig import SABOTAGE, SEED, Hosts, Loops, counts, expect, paused, problems, verdict, without_suffixes
 
 SECONDS, EXTRAS = float(sys.argv[4]), sys.argv[5:]
 SUBJECTS = ["operator", *(f"tenant:{name}" for name in TENANTS)]
@@ -256,7 +256,7 @@ def ask(dice):
     counts[f"ask: {status}"] += 1
     if status == 200:
         # The reply has the cut's cursor. In the id of a `progress` event, a suffix follows that.
-        named = {"cut": event["cut"], "cursor": event["cursor"].partition("~")[0]} if event else {}
+        named = {"cut": event["cut"], "cursor": without_suffixes(event["cursor"])} if event else {}
         expect("X6", reply | named == reply, (at, reply))
         record.questions.append((reader.who, query, reply))
 

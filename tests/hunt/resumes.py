@@ -16,7 +16,7 @@ from datetime import datetime
 from itertools import count
 
 from harness import events, wait_for
-from rig import SABOTAGE, SEED, Hosts, Loops, counts, expect, verdict
+from rig import SABOTAGE, SEED, Hosts, Loops, counts, expect, verdict, without_suffixes
 from script import BINARY
 
 SECONDS, RETENTION = float(sys.argv[4]), 4 if SEED % 2 else 600
@@ -173,7 +173,7 @@ class Reader:
             size = sum(len(rows) for change in event["changes"].values() for rows in change.values())
             # A release also covers what its reader has had before that diff, which a replay may merge.
             was_had = event.get("merged") and event["cut"] <= max(self.highest, self.released_to)
-            expect("U10", size <= HOLD_ABOVE or was_had or event["cursor"].partition("~")[0] in self.released, where)
+            expect("U10", size <= HOLD_ABOVE or was_had or without_suffixes(event["cursor"]) in self.released, where)
         for query in self.queries if is_snapshot else event.get("removed", ()):
             self.rows[query] = set()
         for query, change in event["changes"].items():

@@ -2,6 +2,7 @@
 record, and the verdict.
 """
 
+import re
 import http.client
 import os
 import random
@@ -20,6 +21,11 @@ from script import Cluster
 SEED = int(sys.argv[3])
 SABOTAGE = os.environ.get("SABOTAGE")
 problems, counts = [], Counter()
+
+
+def without_suffixes(id):
+    """The cursor of an event's cut. Its cluster's name, after `~~`, belongs to that."""
+    return re.sub(r"(?<!~)~(?!~).*", "", id)
 
 
 def expect(promise, condition, detail=""):

@@ -1,4 +1,4 @@
-//! The end of a cursor, which says of which cluster it is. To users that is as opaque as the rest, and only sinks look at it.
+//! The suffix of a cursor that says of which cluster it is. To users that is as opaque as the rest, and only sinks look at it.
 
 use std::fmt;
 
@@ -14,6 +14,8 @@ pub struct Descent {
 }
 
 impl Descent {
+    /// Version 0.8.0 passes over what follows this, so a cluster that has gone back to it answers with `410`, and not `400`.
+    const MARK: &str = "~~";
     const SEPARATOR: char = '_';
 
     /// That of a cluster which is yet to be named. The latest predecessor is last.
@@ -27,13 +29,14 @@ impl Descent {
         Descent { own: own.unwrap_or_default(), ..self }
     }
 
-    /// Takes it off the end of a cursor.
-    pub fn split(cursor: &str) -> Option<(&str, Descent)> {
-        let mut parts = cursor.split(Descent::SEPARATOR);
-        let rest = parts.next()?;
-        let mut names: Vec<u32> = parts.map(|it| u32::from_str_radix(it, 16).ok()).collect::<Option<_>>()?;
-        let own = names.pop();
-        Some((rest, Descent::after(names.into_iter()).named(own)))
+    /// That of a cursor or an id, and the suffixes that follow it, each after its `~`.
+    pub fn split(id: &str) -> (Descent, &str) {
+        let suffixes = &id[id.find('~').unwrap_or(id.len())..];
+        let Some(rest) = suffixes.strip_prefix(Descent::MARK) else { return (Descent::default(), suffixes) };
+        let (names, suffixes) = rest.split_at(rest.find('~').unwrap_or(rest.len()));
+        let mut names = names.split(Descent::SEPARATOR).filter_map(|it| u32::from_str_radix(it, 16).ok());
+        let own = names.next_back();
+        (Descent::after(names).named(own), suffixes)
     }
 
     /// The latest is last.
@@ -49,8 +52,11 @@ impl Descent {
 
 impl fmt::Display for Descent {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let own = (*self != Descent::default()).then_some(self.own);
-        self.predecessors().chain(own).try_for_each(|name| write!(f, "{}{name:08x}", Descent::SEPARATOR))
+        if *self == Descent::default() {
+            return Ok(());
+        }
+        f.write_str(Descent::MARK)?;
+        self.predecessors().chain([self.own]).try_for_each(|name| write!(f, "{}{name:08x}", Descent::SEPARATOR))
     }
 }
 
@@ -60,10 +66,10 @@ mod tests {
 
     #[test]
     fn only_a_named_cluster_excludes_and_only_a_named_stranger() {
-        let of = |text| Descent::split(text).unwrap().1;
-        let others = ["c_1_2", "c_1", "c", "c_1_0", "c_3", "c_1_3", "c_1_2_3"].map(of);
-        assert_eq!(others.map(|other| of("c_1_2").excludes(other)), [false, false, false, false, true, true, true]);
-        assert!(others.iter().all(|&other| !of("c").excludes(other) && !of("c_1_0").excludes(other)));
-        assert!(others.iter().all(|&other| Descent::split(&format!("c{other}")) == Some(("c", other))));
+        let of = |names| Descent::split(&format!("c~~_{names}")).0;
+        let others = ["1_2", "1", "", "1_0", "3", "1_3", "1_2_3"].map(of);
+        assert_eq!(others.map(|other| of("1_2").excludes(other)), [false, false, false, false, true, true, true]);
+        assert!(others.iter().all(|&other| !of("").excludes(other) && !of("1_0").excludes(other)));
+        assert!(others.iter().all(|&other| Descent::split(&format!("c{other}~a~b")) == (other, "~a~b")));
     }
 }

@@ -54,14 +54,19 @@ impl ReplayTag {
     }
 
     pub(crate) fn of(id: &str) -> Option<ReplayTag> {
-        let second = id.split(SINCE_SEPARATOR).nth(1)?;
-        [ReplayTag::Repeated, ReplayTag::Provisional].into_iter().find(|tag| tag.text() == second)
+        let first = suffixes(id).next()?;
+        [ReplayTag::Repeated, ReplayTag::Provisional].into_iter().find(|tag| tag.text() == first)
     }
 }
 
 /// An id without its suffixes.
 fn bare(id: &str) -> &str {
     id.split_once(SINCE_SEPARATOR).map_or(id, |(cursor, _)| cursor)
+}
+
+/// Those of an id that follow the cursor's own.
+fn suffixes(id: &str) -> impl Iterator<Item = &str> {
+    Descent::split(id).1.split(SINCE_SEPARATOR).skip(1)
 }
 
 /// Which answers an id's stream had: a digest of its queries, or of its subscription. That those have not changed says nothing of others.
@@ -86,7 +91,7 @@ impl Scope {
 
     /// Reads that back, unless the id is of other answers. Those of 0.7.0 do not say.
     pub(crate) fn since_in(self, id: &str) -> Option<&str> {
-        let mut suffix = id.split(SINCE_SEPARATOR).skip(1 + usize::from(ReplayTag::of(id).is_some()));
+        let mut suffix = suffixes(id).skip(usize::from(ReplayTag::of(id).is_some()));
         suffix.next().filter(|_| suffix.next().is_none_or(|scope| u32::from_str_radix(scope, 16) == Ok(self.0)))
     }
 }
@@ -154,8 +159,8 @@ impl FromStr for Cursor {
 
     fn from_str(text: &str) -> Result<Self, Refusal> {
         let word = |text: &str| u64::from_str_radix(text, 16).ok().filter(|_| text.len() == MAC_DIGITS);
+        let (descent, _) = Descent::split(text);
         let parse = |(cut, rest): (&str, &str)| {
-            let (rest, descent) = Descent::split(rest)?;
             let (mac, behind) = rest.split_once('-').map_or((rest, Some(0)), |(mac, behind)| (mac, word(behind)));
             Some(Cursor { cut: Cut(cut.parse().ok()?), mac: word(mac)?, behind: BehindDigest(behind?), descent })
         };

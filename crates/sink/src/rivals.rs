@@ -35,6 +35,5 @@ fn is_of_successor(client: &Client, subscription: &str, cursor: &str) -> Result<
 
 /// Once a cursor with the cluster's present name is acknowledged, the target has had one. So a stranger's has come later.
 fn is_displaced(state: &SubscriptionState, cursor: &str) -> bool {
-    let descent = |id: &str| Some(Descent::split(id.split('~').next()?)?.1);
-    state.acked.as_deref().and_then(descent).zip(descent(cursor)).is_some_and(|(own, other)| own.excludes(other))
+    state.acked.as_deref().is_some_and(|acked| Descent::split(acked).0.excludes(Descent::split(cursor).0))
 }

@@ -1,0 +1,29 @@
+"""H9-11, U15, Q17: after a restore "subscribers get 410, and must start again from a snapshot", and a sink does so by
+itself.
+"""
+
+import os
+
+import pytest
+from harness import BINARY, Cluster, Postgres
+from harness.sinks import ALARMS, FILES, await_rows, start_sink, stop, subscribe
+from harness.steps import run
+
+
+@pytest.mark.bug(1482)
+@pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "control"])
+def test_a_sink_follows_the_way_back_to_0_8_0(trigger):
+    earlier = os.environ["EARLIER_BINARY"]
+    with Cluster(FILES, binary=earlier) as cluster, Postgres() as postgres:
+        subscribe(cluster, {"alarms": ALARMS})
+        cluster.write("s", insert={"e": [["a", 1]]})
+        run(cluster, "backup", backup := cluster.folder / "backup")
+        cluster.stop()
+        cluster.binary = BINARY
+        cluster.restore(backup) if trigger else cluster.start()
+        cluster.write("s", insert={"e": [["b", 2]]})
+        await_rows(sink := start_sink(cluster, postgres), postgres, [("a", 1), ("b", 2)], "TABLE alarms ORDER BY 1")
+        stop(sink)
+        cluster.binary = earlier
+        cluster.restore(backup)
+        await_rows(start_sink(cluster, postgres), postgres, [("a", 1)])
