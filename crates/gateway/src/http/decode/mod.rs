@@ -79,7 +79,7 @@ pub(crate) fn parse(
 ) -> Result<Write, Refusal> {
     let refuse = |error: &dyn fmt::Display| Refusal::new(ErrorCode::BadBody, error.to_string());
     let mut json = serde_json::Deserializer::from_str(std::str::from_utf8(body).map_err(|error| refuse(&error))?);
-    let mut output = Output { source, batch: BatchBuilder::default(), row: Vec::new(), scope_bytes: 0 };
+    let mut output = Output { source, batch: BatchBuilder::default(), row: Vec::new(), scope_bytes: 0, batch_bytes: 0 };
     (output.batch.catalog, output.batch.is_owned) = (stamp, true);
     let write = Seed(Body { network, body_kind, output: &mut output }).deserialize(&mut json);
     if output.batch.size() > ENTRY_BYTES {
@@ -87,7 +87,7 @@ pub(crate) fn parse(
         return Err(Refusal::at_limit(ErrorCode::BodyTooLarge, "body_bytes", detail));
     }
     let write = write.and_then(|write| json.end().map(|()| write)).map_err(|error| refuse(&error))?;
-    if body.len() > network.limits.row_bytes {
+    if output.batch_bytes > network.limits.row_bytes {
         check_row_sizes(&write.batch, network.limits.row_bytes)?;
     }
     Ok(Write { batch: write.batch.for_source(source), ..write })
@@ -115,6 +115,8 @@ struct Output<'a> {
     row: Vec<u8>,
     /// The size of the values by which it clears.
     scope_bytes: usize,
+    /// The size of the finished batch. With its documents in canonical form, that can be several times the body's.
+    batch_bytes: usize,
 }
 
 impl Output<'_> {
@@ -265,6 +267,7 @@ impl<'de> Visitor<'de> for Body<'_, '_> {
             return Err(Error::custom(format!("a `history` may be {HISTORY_BYTES} bytes")));
         }
         check_header(&header, output.batch.count()).map_err(Error::custom)?;
+        output.batch_bytes = output.batch.size();
         let batch = std::mem::take(&mut output.batch).finish(header);
         if batch.header().continued && batch.has_alone() {
             return Err(Error::custom(
