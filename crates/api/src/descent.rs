@@ -44,9 +44,14 @@ impl Descent {
         self.predecessors.into_iter().rev().filter(|&it| it != 0)
     }
 
-    /// Whether both are named, and the other is neither this cluster nor a predecessor.
+    /// Whether both are named, and not alike.
+    pub fn differs_from(self, other: Descent) -> bool {
+        self.own != 0 && other.own != 0 && other.own != self.own
+    }
+
+    /// The same, unless the other is a predecessor.
     pub fn excludes(self, other: Descent) -> bool {
-        self.own != 0 && other.own != 0 && other.own != self.own && !self.predecessors.contains(&other.own)
+        self.differs_from(other) && !self.predecessors.contains(&other.own)
     }
 }
 

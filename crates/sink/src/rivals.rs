@@ -1,10 +1,10 @@
-//! When a sink leaves its target to another cluster's.
+//! When a sink leaves its target to another cluster's, and when it takes one over.
 //!
 //! A cluster that was given up may return, and nobody may have told it anything. Its sink must not put the dead history back.
 
 use anyhow::{Result, ensure};
 use cutwater_api::{Descent, subscriptions::SubscriptionState};
-use cutwater_client::{Client, Error, ErrorCode};
+use cutwater_client::{Client, Error, ErrorCode, EventKind};
 
 const WAY_ON: &str = "so it is left as it is. Stop the cluster that is out of use. If the target is to follow this \
                       one, delete the cursor that the target has stored";
@@ -22,6 +22,13 @@ pub(crate) fn give_way(client: &Client, state: &SubscriptionState, cursor: &str)
          acknowledged, {WAY_ON}"
     );
     Ok(())
+}
+
+/// The cluster from which an event takes the target, if it is a snapshot that replaces another's cursor. That cluster's sink may still
+/// run. Whether to [give way](give_way) depends only on the names, so the snapshot may replace any cursor with the same.
+pub(crate) fn ousted_by(kind: EventKind, cursor: &str, stored: &str) -> Option<Descent> {
+    let (own, other) = (Descent::split(cursor).0, Descent::split(stored).0);
+    (kind == EventKind::Snapshot && own.differs_from(other)).then_some(other)
 }
 
 fn is_of_successor(client: &Client, subscription: &str, cursor: &str) -> Result<bool> {

@@ -1,5 +1,4 @@
-"""S14: each listed size is enforced. limits.md: an inserted row's symbols may come to 1 MiB, or the write gets 413.
-"""
+"""A row is refused if its documents are over the limit in canonical form, however short the body is."""
 
 import pytest
 from harness import Cluster

@@ -1,5 +1,6 @@
-"""H9-11, U15, Q17: after a restore "subscribers get 410, and must start again from a snapshot", and a sink does so by
-itself.
+"""A sink takes a snapshot by itself once its cluster has gone back to the earlier release by a backup.
+
+Meanwhile the new release has run, on a restore of that backup or in place, and the target has one of its cursors.
 """
 
 import os

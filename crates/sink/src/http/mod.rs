@@ -15,7 +15,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use cutwater_api::subscriptions::SubscriptionState;
+use cutwater_api::{Descent, subscriptions::SubscriptionState};
 use cutwater_client::EventKind;
 use cutwater_client::event::{self, Part};
 use reqwest::{Certificate, StatusCode, Url};
@@ -27,10 +27,12 @@ use self::{
     ids::Ids,
     parts::{PartCursor, Parts},
 };
-use crate::{Checkpoint, Lease, Options, Setback, Target};
+use crate::{Checkpoint, Lease, Options, Setback, Target, rivals};
 
 /// A larger body waits in a temporary file. It must be whole, and signed, before any of it is sent.
 const MEMORY_BYTES: usize = 8 << 20;
+/// How often in a row a snapshot is posted again at once, to get between the events of another cluster's sink.
+const OUSTING_ATTEMPTS: usize = 20;
 
 /// Where the POSTs go, and what they must be like.
 pub struct Receiver {
@@ -99,11 +101,16 @@ impl Webhook {
         })
     }
 
+    /// What a body has in place of its event's opening brace.
+    fn head(&self, kind: EventKind, cursor: &str, previous: Option<&str>) -> String {
+        let more = json!({"subscription": self.subscription, "event": kind, "cursor": cursor, "previous": previous});
+        format!("{},", more.to_string().strip_suffix('}').expect("an object"))
+    }
+
     /// The event's document, with some more members.
     fn body(&self, kind: EventKind, cursor: &str, previous: Option<&str>, data: &mut dyn Read) -> Result<Payload> {
-        let more = json!({"subscription": self.subscription, "event": kind, "cursor": cursor, "previous": previous});
         let (mut body, mut data) = (BufWriter::new(SpooledTempFile::new(MEMORY_BYTES)), BufReader::new(data));
-        write!(body, "{},", more.to_string().strip_suffix('}').expect("an object"))
+        body.write_all(self.head(kind, cursor, previous).as_bytes())
             .and_then(|()| io::BufRead::skip_until(&mut data, b'{'))
             .and_then(|_| io::copy(&mut data, &mut body))
             .and_then(|_| Payload::new(body.into_inner()?))
@@ -283,9 +290,20 @@ impl Target for Webhook {
             // It has taken that, so it keeps no cursor.
             bail!(self.go_to(None));
         }
-        let body = self.body(kind, cursor, self.previous.as_deref(), data)?;
+        let mut body = self.body(kind, cursor, self.previous.as_deref(), data)?;
         if kind == EventKind::Snapshot && self.is_replay {
             self.admit_snapshot(cursor, &body, lease)?;
+        }
+        let ousted = self.stored_cursor().and_then(|stored| rivals::ousted_by(kind, cursor, stored));
+        for _ in 0..ousted.map_or(0, |_| OUSTING_ATTEMPTS) {
+            let previous = self.previous.clone();
+            let outcome = self.deliver(kind, cursor, &body, lease);
+            if self.previous == previous || self.stored_cursor().map(|stored| Descent::split(stored).0) != ousted {
+                return outcome;
+            }
+            let head = self.head(kind, cursor, previous.as_deref());
+            io::copy(&mut body.by_ref().take(head.len() as u64), &mut io::sink())?;
+            body = self.body(kind, cursor, self.previous.as_deref(), &mut b"{".chain(body))?;
         }
         self.deliver(kind, cursor, &body, lease)
     }

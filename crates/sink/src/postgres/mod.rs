@@ -17,7 +17,7 @@ mod transaction;
 use std::{cell::RefCell, collections::BTreeMap, io::Read, rc::Rc, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use cutwater_api::subscriptions::SubscriptionState;
+use cutwater_api::{Descent, subscriptions::SubscriptionState};
 use cutwater_client::event::{self, Part};
 use cutwater_client::{Client, Event, EventKind};
 use cutwater_libpq::Conninfo;
@@ -29,7 +29,7 @@ use self::{
     table::Table,
     transaction::Transaction,
 };
-use crate::{Checkpoint, Lease, Options, Setback, Target};
+use crate::{Checkpoint, Lease, Options, Setback, Target, rivals};
 
 const SINKS: &str = "cutwater_sinks";
 const TABLES: &str = "cutwater_sink_tables";
@@ -47,6 +47,8 @@ const CHANGES_COLUMNS: &str = "id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KE
     \"row\" pg_catalog.jsonb NOT NULL";
 /// The first half of the key of the sinks' advisory locks.
 const LOCK_CLASS: i32 = i32::from_be_bytes(*b"cwsk");
+/// That of the lock which marks a transaction that takes the target from another cluster.
+const OUSTING_CLASS: i32 = i32::from_be_bytes(*b"cwso");
 const UNDEFINED_TABLE: &str = "42P01";
 const LOCK_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -146,8 +148,8 @@ impl<'a> Database<'a> {
     }
 
     /// Makes a session the one that writes, and gives the tables. No step before this may wait for an earlier sink's locks.
-    fn take_over(&self, connection: &mut Connection) -> Result<BTreeMap<String, Rc<Table>>> {
-        self.fence(connection)?;
+    fn take_over(&self, connection: &mut Connection, ousts: bool) -> Result<BTreeMap<String, Rc<Table>>> {
+        self.fence(connection, ousts)?;
         if !has_column(connection, "began")? || !has_column(connection, "changes_file")? {
             add_record_columns(connection)?;
         }
@@ -155,11 +157,13 @@ impl<'a> Database<'a> {
     }
 
     /// Ends the session of an earlier holder of the lease, which may have been paused within a transaction.
-    fn fence(&self, connection: &mut Connection) -> Result<()> {
+    /// But one that is taking the target from another cluster is waited for, unless this sink `ousts` that too.
+    fn fence(&self, connection: &mut Connection, ousts: bool) -> Result<()> {
         let (key, name) = ("hashtext($1) & 2147483647", format!("{}.{}", connection.schema, self.subscription));
         let holders = format!(
             "SELECT pg_terminate_backend(pid) FROM pg_locks WHERE locktype = 'advisory' AND classid = {LOCK_CLASS} AND objid = ({key})
-                AND objsubid = 2 AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND pid <> pg_backend_pid()"
+                AND objsubid = 2 AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND pid <> pg_backend_pid()
+                AND ({ousts} OR pid NOT IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid = {OUSTING_CLASS} AND pid IS NOT NULL))"
         );
         while connection
             .inspect(&format!("SELECT WHERE pg_try_advisory_lock({LOCK_CLASS}, {key})"), &[&name])?
@@ -232,7 +236,15 @@ impl<'a> Database<'a> {
 
     fn write_event(&mut self, kind: EventKind, cursor: &str, data: &mut dyn Read) -> Result<()> {
         let Session { mut connection, tables } = self.take_session()?;
-        let tables = tables.map_or_else(|| self.take_over(&mut connection), Ok)?;
+        let ousted = rivals::ousted_by(kind, cursor, &self.cursor);
+        let tables = tables.map_or_else(|| self.take_over(&mut connection, ousted.is_some()), Ok)?;
+        if ousted.is_some() {
+            let sql = format!("SELECT cursor FROM {} WHERE subscription {EQUALS} $1", connection.qualified(SINKS)?);
+            let latest = connection.query(&sql, &[self.subscription])?.concat().pop();
+            if let Some(latest) = latest.filter(|it| Some(Descent::split(it).0) == ousted) {
+                self.cursor = latest;
+            }
+        }
         let (mut idle, mut transaction) = (Some((connection, tables)), None);
         event::read(data, |part| match (part, &mut transaction) {
             (Part::Head(head), None) => {
@@ -257,6 +269,9 @@ impl<'a> Database<'a> {
     /// The compare-and-set. Gives whether the last event was recorded in the table of changes as that is now, and
     /// what the row has said of earlier events.
     fn move_cursor(&self, connection: &mut Connection, event: &Event) -> Result<(bool, Earlier)> {
+        if rivals::ousted_by(event.kind, &event.cursor, &self.cursor).is_some() {
+            connection.execute(&format!("SELECT pg_catalog.pg_advisory_xact_lock_shared({OUSTING_CLASS}, 0)"))?;
+        }
         let sinks = connection.qualified(SINKS)?;
         // A table gets a new file when it is made, truncated or logged again. A partitioned one has none, so the
         // newest of its partitions' stands for it. That is still there after one is added, or an old one dropped.
