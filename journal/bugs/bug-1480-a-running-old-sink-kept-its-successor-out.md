@@ -9,6 +9,7 @@ At a busy webhook it paused twice between learning the cursor and naming it. In 
 
 **The fix.** Whether a sink may take a target from another cluster depends only on the names in the cursor. So its snapshot may replace any cursor with the same names.
 In Postgres it reads the cursor again once it has ended the other's session, and marks its transaction with an advisory lock. Only a sink that is taking over too ends such a session. A webhook is sent the same snapshot again at once, up to 20 times in a row.
+At first each of those began a series of ids. With slow disks that took longer than the old sink's gaps, so they now share one.
 
 **The cost.** A sink that is paused within such a snapshot holds up the other cluster's sink.
 

@@ -2,10 +2,10 @@
 record, and the verdict.
 """
 
-import re
 import http.client
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess

@@ -19,7 +19,9 @@ BOTH = pytest.mark.parametrize("trigger", [True, False], ids=["trigger", "contro
 def restored(old):
     run(old, "backup", old.folder / "backup")
     new = Cluster(FILES, port=PORT + 100)
-    subprocess.run([old.binary, "restore", old.folder / "backup", "--data", new.data()], check=True, capture_output=True)
+    subprocess.run(
+        [old.binary, "restore", old.folder / "backup", "--data", new.data()], check=True, capture_output=True
+    )
     return new
 
 

@@ -11,7 +11,7 @@ FILES = {"s.dl": ".decl w(a: json, b: json, c: json)", "network.toml": 'sources.
 def test_a_row_of_three_megabytes_is_refused(case):
     number = str(10**20) if case == "control_canonical" else "1e20"
     document = "[" + ",".join([number] * 45_000) + "]"
-    body = '{"insert":{"w":[[%s]]}}' % ",".join([document] * 3) + " " * (500_000 if case == "control_padded" else 0)
+    body = '{"insert":{"w":[[' + ",".join([document] * 3) + "]]}}" + " " * (500_000 if case == "control_padded" else 0)
     with Cluster(FILES) as cluster:
         status, answer = cluster.call("source:s", "POST", "/v1/sources/s/transactions", body.encode())
         assert status == 413, answer

@@ -14,16 +14,19 @@ pub(super) struct Ids {
     /// Stands for the tenant and the subscription, whose names may not fit a header.
     owner: String,
     pub(super) series: u64,
+    /// How often the receiver has refused the event at hand within this series.
+    pub(super) attempt: usize,
 }
 
 impl Ids {
     pub(super) fn of(SubscriptionState { tenant, name, series, .. }: &SubscriptionState) -> Ids {
         let names = serde_json::json!([tenant, name]).to_string();
-        Ids { owner: format!("{:.24x}", Sha256::digest(names)), series: *series }
+        Ids { owner: format!("{:.24x}", Sha256::digest(names)), series: *series, attempt: 0 }
     }
 
     pub(super) fn diff(&self, cursor: &str) -> String {
-        format!("{cursor}-{}-{}", self.owner, self.series)
+        let attempt = if self.attempt > 0 { format!("-again{}", self.attempt) } else { String::new() };
+        format!("{cursor}-{}-{}{attempt}", self.owner, self.series)
     }
 
     pub(super) fn snapshot(&self, cursor: &str) -> String {

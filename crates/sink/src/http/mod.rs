@@ -191,7 +191,7 @@ impl Webhook {
         ensure!(at.event == cursor, Setback::Diverged(why.to_owned()));
         if at.rows == 0 && (self.max_body.is_none() || body.size <= self.limit) {
             let id = if kind == EventKind::Snapshot {
-                self.ids.series = lease.begin_series()?;
+                self.begin_series(lease)?;
                 self.ids.snapshot(cursor)
             } else {
                 self.ids.diff(cursor)
@@ -212,9 +212,34 @@ impl Webhook {
         self.deliver_parts(&Parts::parse(&io::read_to_string(body.clone())?)?, at, lease)
     }
 
+    /// Delivers a snapshot that takes the receiver from another cluster, whose sink may keep moving the cursor.
+    fn oust(&mut self, ousted: Descent, cursor: &str, mut body: Payload, lease: &Lease) -> Result<()> {
+        let kind = EventKind::Snapshot;
+        loop {
+            let previous = self.previous.clone();
+            let outcome = self.deliver(kind, cursor, &body, lease);
+            let is_still_theirs = self.stored_cursor().is_some_and(|stored| Descent::split(stored).0 == ousted);
+            self.ids.attempt += 1;
+            if self.previous == previous || !is_still_theirs || self.ids.attempt == OUSTING_ATTEMPTS {
+                return outcome;
+            }
+            let head = self.head(kind, cursor, previous.as_deref());
+            io::copy(&mut body.by_ref().take(head.len() as u64), &mut io::sink())?;
+            body = self.body(kind, cursor, self.previous.as_deref(), &mut b"{".chain(body))?;
+        }
+    }
+
+    /// A further attempt stays in the series of the first. To wait for the registry would let the other sink in again.
+    fn begin_series(&mut self, lease: &Lease) -> Result<()> {
+        if self.ids.attempt == 0 {
+            self.ids.series = lease.begin_series()?;
+        }
+        Ok(())
+    }
+
     /// Posts the parts that the receiver lacks.
     fn deliver_parts(&mut self, parts: &Parts, mut at: PartCursor, lease: &Lease) -> Result<()> {
-        self.ids.series = lease.begin_series()?;
+        self.begin_series(lease)?;
         loop {
             let rows = parts.next(at.rows, self.limit.try_into().unwrap_or(usize::MAX), at);
             let (next, is_last) = (PartCursor { rows: rows.end, ..at }, rows.end == parts.rows());
@@ -290,22 +315,18 @@ impl Target for Webhook {
             // It has taken that, so it keeps no cursor.
             bail!(self.go_to(None));
         }
-        let mut body = self.body(kind, cursor, self.previous.as_deref(), data)?;
+        let body = self.body(kind, cursor, self.previous.as_deref(), data)?;
         if kind == EventKind::Snapshot && self.is_replay {
             self.admit_snapshot(cursor, &body, lease)?;
         }
-        let ousted = self.stored_cursor().and_then(|stored| rivals::ousted_by(kind, cursor, stored));
-        for _ in 0..ousted.map_or(0, |_| OUSTING_ATTEMPTS) {
-            let previous = self.previous.clone();
-            let outcome = self.deliver(kind, cursor, &body, lease);
-            if self.previous == previous || self.stored_cursor().map(|stored| Descent::split(stored).0) != ousted {
-                return outcome;
+        match self.stored_cursor().and_then(|stored| rivals::ousted_by(kind, cursor, stored)) {
+            Some(ousted) => {
+                let outcome = self.oust(ousted, cursor, body, lease);
+                self.ids.attempt = 0;
+                outcome
             }
-            let head = self.head(kind, cursor, previous.as_deref());
-            io::copy(&mut body.by_ref().take(head.len() as u64), &mut io::sink())?;
-            body = self.body(kind, cursor, self.previous.as_deref(), &mut b"{".chain(body))?;
+            None => self.deliver(kind, cursor, &body, lease),
         }
-        self.deliver(kind, cursor, &body, lease)
     }
 }
 
