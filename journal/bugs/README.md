@@ -708,4 +708,18 @@ Each entry says how the bug showed, who found it, what caused it, how it was fix
 - [Bug 1460: a large write over a slow link deposed each leader](bug-1460-a-large-write-deposed-each-leader.md)
 - [Bug 1461: a source on the cut log's hosts has no arbiter (open)](bug-1461-a-source-on-the-cut-logs-hosts-has-no-arbiter.md)
 - [Bug 1462: a scaling beside a drain put two replicas on one host](bug-1462-a-scaling-beside-a-drain-shared-a-host.md)
+- [Bug 1470: a group from two atoms was blamed on bystanders](bug-1470-a-group-from-two-atoms-was-blamed-on-bystanders.md)
+- [Bug 1471: a sieve ran steps that the join was spared](bug-1471-a-sieve-ran-steps-that-the-join-was-spared.md)
+- [Bug 1472: a modest rank was dear for many small groups](bug-1472-a-modest-rank-was-dear-for-many-small-groups.md)
+- [Bug 1473: a runaway within a sieve was nobody's](bug-1473-a-runaway-within-a-sieve-was-nobodys.md)
+- [Bug 1474: an input that only a demand drops was common](bug-1474-an-input-that-only-a-demand-drops-was-common.md)
+- [Bug 1475: the domain of a recursion that counts was nobody's](bug-1475-a-counting-domain-was-nobodys.md)
+- [Bug 1476: a read paid for a table of all members](bug-1476-a-read-paid-for-a-table-of-all-members.md)
+- [Bug 1480: a running old sink kept its successor out](bug-1480-a-running-old-sink-kept-its-successor-out.md)
+- [Bug 1481: a restore of an archive forgot a cluster that it replaced](bug-1481-a-restore-of-an-archive-forgot-a-cluster.md)
+- [Bug 1482: a new cursor stopped readers after going back](bug-1482-a-new-cursor-stopped-readers-after-going-back.md)
 - [Bug 1483: a small body got round the limit of a row](bug-1483-a-small-body-got-round-the-limit-of-a-row.md)
+- [Bug 1484: an earlier archiver cannot read of a restore](bug-1484-an-earlier-archiver-cannot-read-of-a-restore.md)
+- [Bug 1495: an acknowledged partial cursor expires after a restart (open)](bug-1495-a-partial-cursor-expires-after-a-restart.md)
+- [Bug 1500: a query pairs the rows of a group that has a constant and a variable](bug-1500-a-group-with-a-constant-and-a-variable-is-paired.md)
+- [Bug 1501: a condition of a demand is not followed](bug-1501-a-condition-of-a-demand-is-not-followed.md)

@@ -5,6 +5,7 @@ record, and the verdict.
 import http.client
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -20,6 +21,11 @@ from script import Cluster
 SEED = int(sys.argv[3])
 SABOTAGE = os.environ.get("SABOTAGE")
 problems, counts = [], Counter()
+
+
+def without_suffixes(id):
+    """The cursor of an event's cut. Its cluster's name, after `~~`, belongs to that."""
+    return re.sub(r"(?<!~)~(?!~).*", "", id)
 
 
 def expect(promise, condition, detail=""):

@@ -15,7 +15,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use cutwater_api::subscriptions::SubscriptionState;
+use cutwater_api::{Descent, subscriptions::SubscriptionState};
 use cutwater_client::EventKind;
 use cutwater_client::event::{self, Part};
 use reqwest::{Certificate, StatusCode, Url};
@@ -27,10 +27,12 @@ use self::{
     ids::Ids,
     parts::{PartCursor, Parts},
 };
-use crate::{Checkpoint, Lease, Options, Setback, Target};
+use crate::{Checkpoint, Lease, Options, Setback, Target, rivals};
 
 /// A larger body waits in a temporary file. It must be whole, and signed, before any of it is sent.
 const MEMORY_BYTES: usize = 8 << 20;
+/// How often in a row a snapshot is posted again at once, to get between the events of another cluster's sink.
+const OUSTING_ATTEMPTS: usize = 20;
 
 /// Where the POSTs go, and what they must be like.
 pub struct Receiver {
@@ -99,11 +101,16 @@ impl Webhook {
         })
     }
 
+    /// What a body has in place of its event's opening brace.
+    fn head(&self, kind: EventKind, cursor: &str, previous: Option<&str>) -> String {
+        let more = json!({"subscription": self.subscription, "event": kind, "cursor": cursor, "previous": previous});
+        format!("{},", more.to_string().strip_suffix('}').expect("an object"))
+    }
+
     /// The event's document, with some more members.
     fn body(&self, kind: EventKind, cursor: &str, previous: Option<&str>, data: &mut dyn Read) -> Result<Payload> {
-        let more = json!({"subscription": self.subscription, "event": kind, "cursor": cursor, "previous": previous});
         let (mut body, mut data) = (BufWriter::new(SpooledTempFile::new(MEMORY_BYTES)), BufReader::new(data));
-        write!(body, "{},", more.to_string().strip_suffix('}').expect("an object"))
+        body.write_all(self.head(kind, cursor, previous).as_bytes())
             .and_then(|()| io::BufRead::skip_until(&mut data, b'{'))
             .and_then(|_| io::copy(&mut data, &mut body))
             .and_then(|_| Payload::new(body.into_inner()?))
@@ -184,7 +191,7 @@ impl Webhook {
         ensure!(at.event == cursor, Setback::Diverged(why.to_owned()));
         if at.rows == 0 && (self.max_body.is_none() || body.size <= self.limit) {
             let id = if kind == EventKind::Snapshot {
-                self.ids.series = lease.begin_series()?;
+                self.begin_series(lease)?;
                 self.ids.snapshot(cursor)
             } else {
                 self.ids.diff(cursor)
@@ -205,9 +212,34 @@ impl Webhook {
         self.deliver_parts(&Parts::parse(&io::read_to_string(body.clone())?)?, at, lease)
     }
 
+    /// Delivers a snapshot that takes the receiver from another cluster, whose sink may keep moving the cursor.
+    fn oust(&mut self, ousted: Descent, cursor: &str, mut body: Payload, lease: &Lease) -> Result<()> {
+        let kind = EventKind::Snapshot;
+        loop {
+            let previous = self.previous.clone();
+            let outcome = self.deliver(kind, cursor, &body, lease);
+            let is_still_theirs = self.stored_cursor().is_some_and(|stored| Descent::split(stored).0 == ousted);
+            self.ids.attempt += 1;
+            if self.previous == previous || !is_still_theirs || self.ids.attempt == OUSTING_ATTEMPTS {
+                return outcome;
+            }
+            let head = self.head(kind, cursor, previous.as_deref());
+            io::copy(&mut body.by_ref().take(head.len() as u64), &mut io::sink())?;
+            body = self.body(kind, cursor, self.previous.as_deref(), &mut b"{".chain(body))?;
+        }
+    }
+
+    /// A further attempt stays in the series of the first. To wait for the registry would let the other sink in again.
+    fn begin_series(&mut self, lease: &Lease) -> Result<()> {
+        if self.ids.attempt == 0 {
+            self.ids.series = lease.begin_series()?;
+        }
+        Ok(())
+    }
+
     /// Posts the parts that the receiver lacks.
     fn deliver_parts(&mut self, parts: &Parts, mut at: PartCursor, lease: &Lease) -> Result<()> {
-        self.ids.series = lease.begin_series()?;
+        self.begin_series(lease)?;
         loop {
             let rows = parts.next(at.rows, self.limit.try_into().unwrap_or(usize::MAX), at);
             let (next, is_last) = (PartCursor { rows: rows.end, ..at }, rows.end == parts.rows());
@@ -287,7 +319,14 @@ impl Target for Webhook {
         if kind == EventKind::Snapshot && self.is_replay {
             self.admit_snapshot(cursor, &body, lease)?;
         }
-        self.deliver(kind, cursor, &body, lease)
+        match self.stored_cursor().and_then(|stored| rivals::ousted_by(kind, cursor, stored)) {
+            Some(ousted) => {
+                let outcome = self.oust(ousted, cursor, body, lease);
+                self.ids.attempt = 0;
+                outcome
+            }
+            None => self.deliver(kind, cursor, &body, lease),
+        }
     }
 }
 
