@@ -184,6 +184,7 @@ impl Tenants {
                     tenant.queries[&id].pass_over(cut.max(origin.first_cut));
                     let cuts = CutRange { after: origin.first_cut.previous(), through: origin.cut };
                     tenant.verdicts.unlogged_pass = Some(cuts);
+                    tenant.pins.late_start = origin.cut;
                 }
                 false
             }

@@ -154,7 +154,7 @@ impl Tenants {
             if tenant.history_bound as u64 > tenant.quotas.history {
                 self.upkeep.long_histories.insert(id);
                 let ahead = self.forks.of(id).map(|fork| fork.tenant.cut);
-                tenant.trim(ahead, &mut self.history, &mut self.events);
+                tenant.trim(ahead, &mut self.history, &mut self.events)?;
             }
         }
         self.history.maintain(io)

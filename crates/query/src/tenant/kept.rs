@@ -36,6 +36,7 @@ impl Tenant {
         let kept = &mut history.kept;
         let Some((query, found)) = self.queries.get_mut(&id).zip(kept.query(id)) else { return };
         KeptQuery { id: _, first_cut: query.first_cut, since: query.since, trimmed: query.trimmed } = found;
+        self.pins.restored_from = self.pins.restored_from.max(query.trimmed);
         self.suspensions.restore(id, kept);
         kept.verdicts.remove(&id).inspect(|&first| self.verdicts.restore(id, first, query.registered));
         if let Some((last, reason)) = kept.failures.remove(&id) {

@@ -39,6 +39,10 @@ pub(crate) struct Pins {
     pub(crate) are_saved: bool,
     /// The floor at which each that is over was last to be dropped.
     dropped: BTreeMap<Cut, Cut>,
+    /// The cut at which this process has [started late](crate::shortage), if it has.
+    pub(crate) late_start: Cut,
+    /// The last cut whose diffs a manifest has lacked ahead of the floor. An earlier process may have started late there.
+    pub(super) restored_from: Cut,
 }
 
 impl Pins {
@@ -86,9 +90,25 @@ impl Tenant {
                 let has_later_diffs = query.failure.is_none() || query.last_answered > Some(cut);
                 let is_wanted = cut >= floor && has_later_diffs && self.suspensions.marks_at(id, cut) != Marks::All;
                 let is_done = query.gap_answers.contains_key(&cut) || self.pins.refused.contains_key(&(cut, id));
-                is_wanted && !is_done && self.has_answer(id, cut, floor)
+                is_wanted && !is_done && self.has_answer(id, cut, floor) && self.is_safe_to_archive(id, cut)
             }
         })
+    }
+
+    /// A wait that a late start has passed over may lie within the storm, where a recomputation would end the process again.
+    /// So a query's answer there is archived only if an ack shows that it has been served.
+    fn is_safe_to_archive(&self, id: QueryId, wait: Cut) -> bool {
+        let (query, start) = (&self.queries[&id], self.pins.late_start);
+        if !self.is_operator() || wait >= start || query.since <= wait {
+            return true;
+        }
+        // A later cursor has rows of the wait if a tenant is behind as of that, for any query that is acknowledged there.
+        let is_behind = |ack: Cut| {
+            let mut acked =
+                self.suspensions.gaps.iter().filter(|(id, _)| self.queries[*id].acked_cuts().any(|it| it == ack));
+            acked.any(|(_, gaps)| gaps.tenants.values().any(|gaps| gaps.last_outside(ack) == wait))
+        };
+        query.acked_cuts().any(|ack| ack >= wait && (ack < start || is_behind(ack)))
     }
 
     /// The last cut up to `limit` to which it may skip, as no pin before that depends on its diffs.
@@ -129,8 +149,7 @@ impl Tenant {
             return Ok(Some(Upload { bytes, since: cut, note: Bytes::new() }));
         }
         let last_bound = self.suspensions.gaps_of(&[query]).bounds().take_while(|&bound| bound <= cut).last();
-        let last_change = history.diffs.last_cut(query, cut)?.max(last_bound).unwrap_or_default();
-        let since = last_change.max(self.queries[&query].since).min(cut);
+        let since = self.queries[&query].unchanged_since(query, cut, history)?.max(last_bound.unwrap_or_default());
         Ok(self.gap_note(query, cut).map(|note| Upload { bytes: rows.pack(), since, note }))
     }
 
@@ -174,6 +193,10 @@ impl Tenant {
         let saved = BTreeSet::from_iter(self.queries.values().flat_map(|query| query.gap_answers.keys().copied()));
         self.pins.are_saved = !saved.is_empty();
         self.pins.dropped.retain(|cut, at| saved.contains(cut) && *at == floor);
+        // Within the cuts that a late start has passed over, readers may have waited or had no evaluator to go on with.
+        if floor < self.pins.late_start.max(self.pins.restored_from) {
+            return false;
+        }
         // Nothing is known of the gaps before the history began.
         let live = self.queries.values().filter(|query| query.failure.is_none());
         let known = floor.max(live.map(|query| query.first_cut).min().unwrap_or_default());

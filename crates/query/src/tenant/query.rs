@@ -1,10 +1,11 @@
 //! What a tenant knows of a query besides its answer: the extent of its history, its failure, and its acknowledged
 //! cursors.
 
-use std::{collections::BTreeMap, sync::Weak};
+use std::{collections::BTreeMap, io, sync::Weak};
 
+use cutwater_history::History;
 use cutwater_log_client::registry::QueryAttribute;
-use cutwater_protocol::{Behind, Cut, SourcePositions, Tenants};
+use cutwater_protocol::{Behind, Cut, QueryId, SourcePositions, Tenants};
 use cutwater_rows::{Changes, Sign};
 use cutwater_runtime::decode;
 use cutwater_topology::{Catalog, Correction, Epoch};
@@ -25,6 +26,8 @@ pub(crate) struct Query {
     pub(crate) since: Cut,
     /// The last cut whose diff was dropped for the quota of history, ahead of the floor.
     pub(crate) trimmed: Cut,
+    /// If a fork's diffs have been trimmed, the first and the last cut with the answer at which its tenant then stood.
+    pub(super) unchanged: Option<(Cut, Cut)>,
     pub(crate) failure: Option<String>,
     /// If it has failed, or is about to, the cut up to which its diffs stay in the history, for the readers of named subscriptions.
     pub(crate) last_answered: Option<Cut>,
@@ -112,6 +115,14 @@ impl Query {
     /// The evaluator has [started late](crate::shortage). The answers from this cut on are to be had as if their diffs had been trimmed.
     pub(crate) fn pass_over(&mut self, first_cut: Cut) {
         (self.first_cut, self.trimmed) = (first_cut, self.since);
+    }
+
+    /// The cut since which it is known to have had the answer that it has at this one.
+    pub(super) fn unchanged_since(&self, id: QueryId, cut: Cut, history: &History) -> io::Result<Cut> {
+        Ok(match self.unchanged.filter(|&(first, last)| (first..=last).contains(&cut)) {
+            Some((first, _)) => first,
+            None => history.diffs.last_cut(id, cut)?.unwrap_or_default().max(self.since).min(cut),
+        })
     }
 
     /// The acknowledged cuts whose answers have not been saved.

@@ -7,7 +7,7 @@
 //! The diffs that a [fork](super::Fork) has made ahead have the quota once more, so that they cost the queries that wait nothing. So a query's
 //! history may begin beyond its tenant's cut. No pin there is waited for, as the tenant may not come to it for long.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::{collections::BTreeMap, io, ops::RangeInclusive};
 
 use cutwater_history::History;
 use cutwater_protocol::{Cut, QueryId};
@@ -54,7 +54,12 @@ impl Tenant {
     }
 
     /// Holds its history to its quota, as far as the pins allow for now. Its fork, if any, has come to the cut `ahead`.
-    pub(crate) fn trim(&mut self, ahead: Option<Cut>, history: &mut History, events: &mut Vec<TenantEvent>) {
+    pub(crate) fn trim(
+        &mut self,
+        ahead: Option<Cut>,
+        history: &mut History,
+        events: &mut Vec<TenantEvent>,
+    ) -> io::Result<()> {
         let Trim { cuts, mut pins } = self.trim.take().map_or_else(|| self.plan_trim(ahead, history), |trim| *trim);
         pins.retain(|&pin| {
             self.is_unarchived(pin, history.floor) && self.live(pin.query).is_some_and(|it| it.since <= pin.cut)
@@ -68,11 +73,18 @@ impl Tenant {
             let Some(query) = self.queries.get_mut(&id) else { continue };
             // Below the floor nothing can be recomputed.
             let through = query.savable().filter(|&acked| acked < history.floor).fold(through, Cut::min);
+            // Its tenant's cut may turn out to be a wait, whose answer is to serve every cursor since the last change.
+            if (query.since..through).contains(&self.cut)
+                && let Some(next) = history.diffs.next_cut(id, self.cut.next())?
+            {
+                query.unchanged = Some((query.unchanged_since(id, self.cut, history)?, next.previous()));
+            }
             if let Some(lost) = history.diffs.drop_through(id, through) {
                 (query.trimmed, query.since) = (query.trimmed.max(lost), query.since.max(lost));
             }
         }
         self.trim = (!pins.is_empty()).then(|| Trim { cuts, pins }.into());
+        Ok(())
     }
 
     fn plan_trim(&self, ahead: Option<Cut>, history: &History) -> Trim {
