@@ -720,6 +720,11 @@ Each entry says how the bug showed, who found it, what caused it, how it was fix
 - [Bug 1482: a new cursor stopped readers after going back](bug-1482-a-new-cursor-stopped-readers-after-going-back.md)
 - [Bug 1483: a small body got round the limit of a row](bug-1483-a-small-body-got-round-the-limit-of-a-row.md)
 - [Bug 1484: an earlier archiver cannot read of a restore](bug-1484-an-earlier-archiver-cannot-read-of-a-restore.md)
+- [Bug 1490: a lag before a failure lost a waiting cursor](bug-1490-a-lag-before-a-failure-lost-a-cursor.md)
+- [Bug 1491: long texts within their limit kill a shard (open)](bug-1491-long-texts-within-their-limit-kill-a-shard.md)
+- [Bug 1492: a gap within a storm killed late starters](bug-1492-a-gap-within-a-storm-killed-late-starters.md)
+- [Bug 1493: a late start lost an older partial cursor](bug-1493-a-late-start-lost-an-older-partial-cursor.md)
+- [Bug 1494: a late start lost a waiting tenant's cursor](bug-1494-a-late-start-lost-a-waiting-tenants-cursor.md)
 - [Bug 1495: an acknowledged partial cursor expires after a restart (open)](bug-1495-a-partial-cursor-expires-after-a-restart.md)
 - [Bug 1500: a query pairs the rows of a group that has a constant and a variable](bug-1500-a-group-with-a-constant-and-a-variable-is-paired.md)
 - [Bug 1501: a condition of a demand is not followed](bug-1501-a-condition-of-a-demand-is-not-followed.md)
