@@ -1,4 +1,4 @@
-"""A row is refused if its documents are over the limit in canonical form, however short the body is."""
+"""The limit of a row holds for its documents in canonical form, however small the body is."""
 
 import pytest
 from harness import Cluster
