@@ -47,6 +47,19 @@ Four more then read the fixes, and tried them for about half an hour each.
 
 The fixes of those finds, and of 1334, 1336 and 1440, have had no such test.
 
+**The way of a write.** d3c8a43f and 36a5e195 ran the reference in turn on 32 cores, with `--batch 1000 --storm --seed 9301 --no-oracle --no-peer`. The second lacks the fixes of 1470 to 1494, which were not timed.
+
+| | d3c8a43f | 36a5e195 |
+|---|---|---|
+| p50 outside storms, ms | 23, 31, 29 | 24, 22, 151 |
+| p99 outside storms, ms | 49, 61, 841 | 72, 40, 581 |
+| the storm's last diff, ms | 1,180, 1,090, 780 | 982, 904, 2,160 |
+| its undoing, ms | 1,530, 1,330, 3,790 | 1,060, 1,130, 2,670 |
+| cores | 13.3, 14.1, 12.2 | 13.6, 13.1, 11.8 |
+| seconds for which the machine's cores waited for their host | 16, 152, 269 | 64, 11, 678 |
+
+They show neither a gain nor a loss. The last run of each missed the 2 s, and waited longest for the host.
+
 ### The leads of 0.8.0
 
 | lead | outcome |

@@ -292,7 +292,7 @@ mod tests {
     fn only_a_predecessor_takes_a_cursor_for_its_successors() {
         let key = CursorKey::new(&Secrets::only("secret"), &[1, 2, 3, 4, 5 | 1 << 40]);
         let text = key.name(EPOCH, &tip(40, 7).lineage, Cut(42), BehindDigest(5)).to_string();
-        assert!(text.ends_with("_00000002_00000003_00000004_00000005_00000007"), "{text}");
+        assert!(text.ends_with("~~_00000002_00000003_00000004_00000005_00000007"), "{text}");
         let cursor: Cursor = text.parse().unwrap();
         assert_eq!((cursor.to_string(), key.check(&tip(40, 7), cursor)), (text, Some(Cut(42))));
         let other = CursorKey::new(&Secrets::only("another"), &[]);

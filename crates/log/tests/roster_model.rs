@@ -128,6 +128,8 @@ fn search(rules: Rules, starts: &[State]) -> Result<usize, Flaw> {
 #[test]
 fn no_server_goes_on_without_a_host_that_any_folder_knows_and_none_needs_a_catalog() {
     println!("{} states", search(IN_USE, &starts(true, true)).unwrap());
+    // Once all three have restarted, not even one does.
+    search(Rules { words: 1, ..IN_USE }, &starts(false, true)).unwrap();
 }
 
 #[test]

@@ -168,14 +168,19 @@ fn such_a_rank_agrees_with_the_reference() {
         "step(x, g), count : { wide(0, _, _, t, _, _), t < s } = 0",
         "!step(x, g), count : { wide(0, g, _, t, _, _), t > s } < 2, count : { wide(0, _, _, t, _, _), t < s } < 9",
     ];
-    for (seed, body) in (0..20).flat_map(|seed| bodies.map(|body| (seed, body))) {
+    let paired = [
+        "count : { wide(0, g, _, t, _, _), t <= s } <= 2",
+        "r = count : { wide(0, g, _, t, _, _), s <= t }, r = 2, x != 1",
+    ];
+    for (seed, body) in (0..20).flat_map(|seed| bodies.into_iter().chain(paired).map(move |body| (seed, body))) {
         let (rng, rule) =
             (&mut fastrand::Rng::with_seed(seed), format!("answer(x, s) :- wide(0, g, x, s, _, _), {body}."));
         let declarations =
             ".decl wide(a: number, b: number, c: number, d: number, e: number, f: number) .input wide, step";
         let text = format!("{declarations} .decl step, answer({COLUMNS}) .output answer {rule}");
         let plan = instance(&format!(".decl answer({COLUMNS}) .output answer {rule}")).plan();
-        assert!(plan.strata.iter().flat_map(|it| &it.rules).any(cutwater_plan::Rule::is_ranked), "{rule}");
+        let is_ranked = plan.strata.iter().flat_map(|it| &it.rules).any(cutwater_plan::Rule::is_ranked);
+        assert_eq!(is_ranked, !paired.contains(&body), "{rule}");
         let reference = Reference::new(&[File::new("ranks.dl", text)]).unwrap();
         let (mut tenant, mut inputs) = (tenant_with(Budget::default(), COLUMNS, &rule), Database::new());
         for _ in 0..12 {

@@ -94,8 +94,8 @@ fn deep_recursions_and_the_rarer_forms_are_explained_too() {
     let views = ["edge", "level", "same", "path", "odd", "dist", "ends"];
     let query = |view| format!(".decl answer(a: number, b: number) .output answer answer(a, b) :- {view}(a, b).");
     let mut counts = Counts::new();
-    // Which rows are asked about is a matter of timing. So further pairs of seeds run until one has met enough that are deep.
-    for seed in 0..MORE_SEEDS {
+    // Which rows are asked about is a matter of timing, so their mean depth needs several seeds.
+    for seed in 0..6 {
         let model = Model {
             sources: vec![Source { relations: relations.clone(), log: Vec::new() }],
             programs: vec![(include_str!("graphs.dl").to_owned(), wiring("s0", &["edge", "level"]))],
@@ -112,14 +112,8 @@ fn deep_recursions_and_the_rarer_forms_are_explained_too() {
             (0, [vec![old], ring.chain([new, row("level", 1, 20)]).collect()])
         };
         Run::play(seed, model, edit, &mut counts);
-        if seed % 2 == 1 {
-            if counts["subsumed"] > 0 && counts["rule"] + counts["subsumed"] > 4 * counts["rows"] {
-                return;
-            }
-            println!("{:?}", std::mem::take(&mut counts));
-        }
     }
-    panic!("no pair of seeds has explained enough");
+    assert!(counts["subsumed"] > 0 && counts["rule"] + counts["subsumed"] > 4 * counts["rows"], "{counts:?}");
 }
 
 fn run_random(seed: u64, counts: &mut Counts) {
